@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use farleaf::transport::Driver;
-use farleaf_pool::cluster::{JoinError, Lease, observe};
+use farleaf_membership::{JoinError, Lease, observe};
 
 use crate::clock::Clock;
 

@@ -23,18 +23,10 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
 
 use crate::ChecksumKey;
+use crate::layout::lock_word::{MARK_BITS, ROLLBACK_BIT, is_commit_mark};
 use crate::layout::{NODE_BYTES, NodeId, Pointer};
-use crate::lock::{CACHED_BIT, ROLLBACK_BIT};
 use crate::session::{Session, wait_for_reply};
 use crate::table::{ENTRY_BYTES, TableEntry, get_entry_offset};
-
-/// No lock has both flags. The other bits of a mark tell it from the marks of other commits.
-pub(crate) const MARK_BITS: u64 = ROLLBACK_BIT | CACHED_BIT;
-
-/// Returns whether a lock word is the mark of a commit.
-pub fn is_commit_mark(word: u64) -> bool {
-    word & MARK_BITS == MARK_BITS
-}
 
 /// Returns whether an image is a data node of the generation of a pointer.
 pub type DataNodeFilter = fn(&ChecksumKey, Pointer, &[u8]) -> bool;

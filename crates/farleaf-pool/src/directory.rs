@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseInfo};
 use farleaf_fabric::{Epoch, LeaseId, Notify};
+use farleaf_membership::{Lease, sleep_randomly};
 use futures::future::{join, join_all};
 
-use crate::cluster::{Lease, sleep_randomly};
-use crate::scratch::locate_revocation_mark;
+use crate::layout::locate_revocation_mark;
 use crate::session::wait_for_reply;
 
 /// The shortest time between two listings of one table.

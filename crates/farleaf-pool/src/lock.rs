@@ -4,27 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use farleaf_fabric::{Address, LeaseId, Purpose, ReplyData, SeededBug, Ticket};
+use farleaf_membership::ZERO_WORD;
 
-use crate::cluster::ZERO_WORD;
-use crate::commit_marks::{MARK_BITS, is_commit_mark};
+use crate::layout::lock_word::{CACHED_BIT, ROLLBACK_BIT, get_lock_holder};
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock_list::{ListedRecord, Record};
 use crate::session::{Patch, Session, wait_for_reply};
-
-/// Set in a lock word while its holder rolls back the previous holder's commit.
-pub(crate) const ROLLBACK_BIT: u64 = 1 << 63;
-/// Set in a lock word if its holder keeps the lock between its commits. It is only a hint.
-pub(crate) const CACHED_BIT: u64 = 1 << 62;
-
-/// Returns whether the holder that a lock word names has called [`Lock::mark_cached`].
-pub fn is_lock_cached(word: u64) -> bool {
-    word & MARK_BITS == CACHED_BIT
-}
-
-/// Returns the lease that a lock word names.
-pub fn get_lock_holder(word: u64) -> Option<LeaseId> {
-    (word != 0 && !is_commit_mark(word)).then_some(LeaseId(word & !MARK_BITS))
-}
 
 /// The lock of a node, whose replicas are equal. Dropping it unlocks the node.
 ///

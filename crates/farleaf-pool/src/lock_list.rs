@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use farleaf_fabric::{Notify, Semaphore};
+use farleaf_membership::Replica;
 
-use crate::cluster::Replica;
 use crate::layout::{NodeId, Pointer};
 use crate::session::Session;
 

@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::{LeaseId, ReplyData, Ticket, Timestamp};
+use farleaf_membership::RELEASE_DELAY;
 use futures::future::{LocalBoxFuture, join, join_all};
 use futures::{StreamExt, stream};
 
+use crate::layout::lock_word::{ROLLBACK_BIT, get_lock_holder};
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
-use crate::lock::{ROLLBACK_BIT, get_lock_holder};
 use crate::lock_list::Record;
 use crate::scratch::RecoveryStage;
 use crate::session::{Session, wait_for_reply};
@@ -29,7 +30,6 @@ const TURN_ROUND_TRIPS: u32 = 12;
 /// A few leases that miss their turn must not delay a rollback past its promised 2 s.
 const MAX_ROLLBACK_TURN: Duration = Duration::from_millis(160);
 const SETTLEMENT_TURN: Duration = Duration::from_millis(500);
-pub(crate) const RELEASE_DELAY: Duration = Duration::from_secs(3);
 const FIRST_LIST_READ_WORDS: usize = 128;
 /// Large lock lists allow more.
 const MIN_ROLLBACK_CONCURRENCY: usize = 256;

@@ -17,15 +17,13 @@ use std::ops::Range;
 
 use farleaf_fabric::wire::SAVED_SCRATCH_BYTES;
 use farleaf_fabric::{Address, Region};
-
-use crate::cluster::Lease;
+use farleaf_membership::Lease;
 
 /// Rings are allocated in pages of this size. A slot has a page for every stream that it can have.
 pub(crate) const PAGE_BYTES: u64 = 256;
 /// A doorbell has 13 bits for the first page of a ring.
 pub(crate) const MAX_PAGES: u64 = 1 << 13;
 const UNLISTED_CLAIMS_OFFSET: u64 = 16;
-const REVOCATION_MARK_OFFSET: u64 = 24;
 const ROUND_TRIP_OFFSET: u64 = 40;
 const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
@@ -53,12 +51,6 @@ pub(crate) enum Channel {
 
 impl Channel {
     pub(crate) const ALL: [Self; 2] = [Self::Requests, Self::Answers];
-}
-
-/// A late write can mark the next lease of the slot. That only withholds a proof from a recovery.
-pub(crate) fn locate_revocation_mark(slot_bytes: u32, slot: u32) -> Address {
-    let offset = u64::from(slot) * u64::from(slot_bytes) + REVOCATION_MARK_OFFSET;
-    Address { region: Region::Scratch, offset }
 }
 
 #[derive(Clone, Copy)]

@@ -13,8 +13,7 @@ use std::rc::Rc;
 use std::task::Context;
 
 use farleaf_fabric::{Fabric, Link, SeededBug};
-
-use crate::cluster::Lease;
+use farleaf_membership::Lease;
 
 /// The witnesses of one member.
 pub(crate) struct Witnesses {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use farleaf_bench::simulation::{FleetOptions, RAMP_SHARES};
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::Status;
+use farleaf_membership::Status;
 
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::cost::StepCost;

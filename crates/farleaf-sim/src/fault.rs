@@ -1,6 +1,6 @@
 //! The faults of a random run, and how each is injected and healed.
 
-use farleaf_pool::cluster::{add_server, force_drain_server, replace_server};
+use farleaf_membership::{add_server, force_drain_server, replace_server};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;

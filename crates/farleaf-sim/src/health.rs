@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
-use farleaf_pool::cluster::{MemberState, MemberStatus, Status, get_status, observe};
+use farleaf_membership::{MemberState, MemberStatus, Status, get_status, observe};
 use farleaf_pool::layout::NodeId;
 use farleaf_tree::{CheckOptions, CheckReport, EngineOptions, EngineState, check_pool};
 

@@ -11,7 +11,8 @@ const MAX_SEEDS: u64 = 3000;
 const SEEDS_PER_BATCH: u64 = 40;
 const THREAD_COUNT: usize = 2;
 
-const PRODUCTION_DIRECTORIES: &[&str] = &["../farleaf-pool/src", "../farleaf-tree/src"];
+const PRODUCTION_DIRECTORIES: &[&str] =
+    &["../farleaf-membership/src", "../farleaf-pool/src", "../farleaf-tree/src"];
 
 /// Returns the Rust files in `directories`, which are relative to this crate, without comment lines
 /// and without this file.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_pool::cluster::Supervisor;
+use farleaf_membership::Supervisor;
 
 use crate::context::Context;
 

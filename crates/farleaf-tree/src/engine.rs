@@ -11,8 +11,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet, Timestamp};
+use farleaf_membership::{JoinError, Joiner, Lease, SessionEnd, Supervisor};
 use farleaf_pool::Session;
-use farleaf_pool::cluster::{JoinError, Joiner, Lease, SessionEnd, Supervisor};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
@@ -493,7 +493,7 @@ fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
     let (joiner, worker) = (joiner.clone(), worker.clone());
     Phase::Joining(Box::pin(async move {
         loop {
-            let lease = joiner.join().await;
+            let lease = farleaf_pool::join_pool(&joiner).await;
             if let Ok(lost_ranges) = worker.loss_record.load_ranges(&lease).await {
                 let (access, phase) = (worker.options.restore, lease.configuration.restore.phase);
                 let lost_ranges = lost_ranges.filter(|_| !access.enters_lost_ranges);

@@ -44,7 +44,7 @@ pub use check::{
 };
 pub use engine::{Engine, EngineState};
 pub use entries::Entries;
-pub use farleaf_pool::cluster::{FormatError, JoinError};
+pub use farleaf_membership::{FormatError, JoinError};
 pub use maintenance::estimate_load_bytes;
 pub use options::EngineOptions;
 pub use request::*;

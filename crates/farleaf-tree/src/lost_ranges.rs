@@ -10,8 +10,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, ReplyData, SeededBug};
+use farleaf_membership::{Configuration, JoinError, Lease, LossRecord};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{Configuration, JoinError, Lease, LossRecord};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use futures::future::try_join_all;
 

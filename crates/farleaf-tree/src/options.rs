@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::PoolIdentity;
+use farleaf_membership::PoolIdentity;
 
 use crate::RestoreAccess;
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use farleaf_fabric::Fabric;
-use farleaf_pool::cluster::{JoinError, Joiner, Lease, RestoreState, join_with_timeout};
+use farleaf_membership::{JoinError, Joiner, Lease, RestoreState, join_with_timeout};
 
 use crate::lost_ranges::{LostRanges, read_current_record};
 use crate::request::KeyRange;
@@ -16,7 +16,7 @@ const MAX_RESTARTS: u32 = 16;
 /// How the workers of a restore differ from others.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestoreAccess {
-    /// Requests run while the [`RestorePhase`](farleaf_pool::cluster::RestorePhase) has this owner, and only then.
+    /// Requests run while the [`RestorePhase`](farleaf_membership::RestorePhase) has this owner, and only then.
     pub owner: Option<u64>,
     /// Requests for lost ranges run, although their loss is not accepted.
     pub enters_lost_ranges: bool,

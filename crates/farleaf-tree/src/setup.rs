@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use farleaf_fabric::Fabric;
+use farleaf_membership::{FormatError, JoinError, Lease};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{self, FormatError, JoinError, Lease};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 
@@ -15,7 +15,7 @@ const FIRST_LEAF: Pointer = Pointer { node: NodeId(2), generation: 1 };
 
 /// Formats the memory servers at `addresses` as a pool that holds an empty tree.
 pub async fn format_pool(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<(), FormatError> {
-    cluster::format(fabric, addresses, encode_empty_tree).await
+    farleaf_membership::format(fabric, addresses, encode_empty_tree).await
 }
 
 fn encode_empty_tree(checksum_key: &ChecksumKey) -> Vec<(NodeId, Vec<u8>)> {
@@ -44,7 +44,8 @@ fn encode_first_image(checksum_key: &ChecksumKey, pointer: Pointer, node: &Node)
 
 /// Returns whether the tree has taken a write since [`format_pool`]. The first one commits the first leaf.
 pub(crate) async fn check_written(lease: &Lease) -> Result<bool, JoinError> {
-    let cluster::Configuration { checksum_key, geometry, shards, .. } = &*lease.configuration;
+    let farleaf_membership::Configuration { checksum_key, geometry, shards, .. } =
+        &*lease.configuration;
     let primary = shards[geometry.get_shard(FIRST_LEAF.node)].primary;
     let address = geometry.locate_image(primary.extent, FIRST_LEAF.node);
     let read = lease.links[usize::from(primary.member)].read(address, NODE_BYTES);

@@ -43,7 +43,7 @@ mod worker;
 
 pub use client::{BulkLoadError, Client, Mismatch, Scan};
 pub use farleaf_fabric::{LinkStatistics, Purpose, PurposeTraffic, Traffic};
-pub use farleaf_pool::cluster::JoinError;
+pub use farleaf_membership::JoinError;
 pub use farleaf_tree::{
     Bytes, Cause, Completion, Condition, EngineState, Entries, Error, KeyRange, MAX_KEY_BYTES,
     MAX_VALUE_BYTES, Request, Response, Statistics, Write,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use farleaf_fabric::{Fabric, LinkStatistics, Purpose, PurposeTraffic, Traffic};
-use farleaf_pool::cluster::JoinError;
+use farleaf_membership::JoinError;
 use farleaf_tree::{Bytes, Completion, Engine, EngineState, KeyRange, Request, Statistics};
 use futures::channel::oneshot;
 use mio::event::Event;

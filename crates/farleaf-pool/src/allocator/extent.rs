@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use super::Allocator;
-use crate::cluster::Shard;
+use farleaf_membership::Shard;
+
 use crate::layout::{GROUP_NODES, NodeId, Pointer};
 use crate::table::{GROUP_CAPACITY, NodeState, Table, TableEntry};
 

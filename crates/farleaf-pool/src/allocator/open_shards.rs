@@ -6,8 +6,8 @@
 use std::cell::Cell;
 
 use farleaf_fabric::SeededBug;
+use farleaf_membership::{Configuration, Lease};
 
-use crate::cluster::{Configuration, Lease};
 use crate::table::GROUP_CAPACITY;
 
 /// Enough to spread the load of a small tree evenly over the members.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{
+use farleaf_membership::{
     JoinError, MemberState, Recovery, force_drain_server, get_status, observe,
 };
 use farleaf_sim::{Crash, Cut, Network, NetworkOptions, RequiredEvent, ServerId, Slowdown};

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use farleaf_pool::cluster::Shard;
+use farleaf_membership::Shard;
 use farleaf_sim::ServerId;
 
 use crate::harness::{MAX_WRITERS, Pool, milliseconds};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{ChangeError, JoinError, Joiner, MemberState};
+use farleaf_membership::{ChangeError, JoinError, Joiner, MemberState};
 use farleaf_sim::{Crash, Cut, Direction, NetworkOptions, RequiredEvent, ServerId};
 
 use crate::harness::{Pool, milliseconds};
@@ -195,7 +195,9 @@ fn a_lone_process_evicts_a_dead_server_while_status_is_polled() {
     assert!(status.degraded_shards > 0);
 
     let addresses = pool.get_addresses();
-    let join = async move |fabric| Joiner::new(fabric, addresses).join().await.links.len();
+    let join = async move |fabric| {
+        farleaf_pool::join_pool(&Joiner::new(fabric, addresses)).await.links.len()
+    };
     let (host, member_count) = pool.network.spawn_task(join);
     while pool.network.is_host_running(host) {
         assert!(pool.network.get_time().0 < 6_000_000_000);

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::{Address, Region};
-use farleaf_pool::cluster::{ChangeError, FormatError, JoinError, format, observe};
+use farleaf_membership::{ChangeError, FormatError, JoinError, format, observe};
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::{Crash, Network, NetworkOptions, ServerId};
 

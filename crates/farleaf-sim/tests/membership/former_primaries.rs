@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farleaf_pool::cluster::{Configuration, Recovery, Survivors};
+use farleaf_membership::{Configuration, Recovery, Survivors};
 use farleaf_pool::layout::NodeId;
 use farleaf_pool::table::get_entry_offset;
 use farleaf_sim::{Crash, ServerId};

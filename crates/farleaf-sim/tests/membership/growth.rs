@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::add_server;
+use farleaf_membership::add_server;
 use farleaf_sim::{HostId, ServerId};
 
 use crate::harness::Pool;

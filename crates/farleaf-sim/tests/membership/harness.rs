@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::{Address, Fabric, Link, LinkError, Timestamp};
-use farleaf_pool::cluster::{
+use farleaf_membership::{
     self, Configuration, JoinError, Joiner, Lease, Recovery, RecoveryError, Replica, Status,
     Supervisor,
 };
@@ -54,7 +54,7 @@ impl Worker {
 
     async fn run(self: Rc<Self>) {
         loop {
-            let lease = self.joiner.join().await;
+            let lease = farleaf_pool::join_pool(&self.joiner).await;
             self.lease.replace(Some(lease.clone()));
             self.session_count.update(|count| count + 1);
             let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
@@ -175,7 +175,9 @@ impl Pool {
         let servers = (0..server_count).map(|_| network.add_server()).collect();
         let mut pool = Self { network, servers, workers: Vec::new() };
         let addresses = pool.get_addresses();
-        let format = async move |fabric| cluster::format(&fabric, &addresses, |_| Vec::new()).await;
+        let format = async move |fabric| {
+            farleaf_membership::format(&fabric, &addresses, |_| Vec::new()).await
+        };
         pool.network.run_task(format).unwrap();
         pool
     }
@@ -259,7 +261,8 @@ impl Pool {
 
     pub fn get_status(&mut self) -> Status {
         let addresses = self.get_addresses();
-        let get_status = async move |fabric| cluster::get_status(&fabric, &addresses).await;
+        let get_status =
+            async move |fabric| farleaf_membership::get_status(&fabric, &addresses).await;
         self.network.run_task(get_status).unwrap()
     }
 

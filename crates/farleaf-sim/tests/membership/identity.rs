@@ -1,7 +1,7 @@
 //! Address lists that lead to several pools.
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{JoinError, format, observe};
+use farleaf_membership::{JoinError, format, observe};
 use farleaf_sim::{Cut, NetworkOptions, ServerId};
 
 use crate::harness::{Pool, milliseconds};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::Epoch;
-use farleaf_pool::cluster::{JoinError, Recovery};
+use farleaf_membership::{JoinError, Recovery};
 use farleaf_sim::ServerId;
 
 use crate::harness::Pool;

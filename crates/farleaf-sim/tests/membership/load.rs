@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{add_server, force_drain_server};
+use farleaf_membership::{add_server, force_drain_server};
 use farleaf_sim::{Cluster, ClusterOptions, KeyOrder, Load, WorkloadShape};
 use fastrand::Rng;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{AdminError, ChangeError, JoinError, replace_server};
+use farleaf_membership::{AdminError, ChangeError, JoinError, replace_server};
 use farleaf_sim::{Network, ServerId, Slowdown};
 use fastrand::Rng;
 

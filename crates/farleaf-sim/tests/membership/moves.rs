@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{
+use farleaf_membership::{
     AdminError, ChangeError, JoinError, add_server, force_drain_server, replace_server,
 };
 use farleaf_sim::{Crash, NetworkOptions, ServerId};
@@ -105,7 +105,7 @@ fn a_server_of_another_pool_is_not_added() {
     let mut pool = Pool::with_workers(4, 3, 0);
     let others: Vec<_> = (0..3).map(|_| pool.network.add_server().get_address()).collect();
     let format =
-        async move |fabric| farleaf_pool::cluster::format(&fabric, &others, |_| Vec::new()).await;
+        async move |fabric| farleaf_membership::format(&fabric, &others, |_| Vec::new()).await;
     pool.network.run_task(format).unwrap();
     let other_pool = JoinError::OtherPool { address: "memory-4".to_owned() };
     assert_eq!(run_add(&mut pool, ServerId(4)), Err(other_pool.into()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{JoinError, PoolIdentity};
+use farleaf_membership::{JoinError, PoolIdentity};
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, ClusterOptions};
 use farleaf_tree::{EngineState, format_pool};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{JoinError, MemberState};
+use farleaf_membership::{JoinError, MemberState};
 use farleaf_sim::{Crash, DiskOptions, Image, NetworkOptions, ServerId};
 use fastrand::Rng;
 

@@ -1,7 +1,7 @@
 //! Random sequences of faults and membership changes, with one lost server at a time.
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{add_server, force_drain_server};
+use farleaf_membership::{add_server, force_drain_server};
 use farleaf_sim::{Crash, Cut, NetworkOptions};
 use fastrand::Rng;
 

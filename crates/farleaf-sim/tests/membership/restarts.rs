@@ -1,7 +1,7 @@
 //! Graceful restarts, old images and readiness.
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{JoinError, MemberState};
+use farleaf_membership::{JoinError, MemberState};
 use farleaf_sim::{Crash, Cut, Image, NetworkOptions, ServerId};
 
 use crate::harness::{Pool, milliseconds};

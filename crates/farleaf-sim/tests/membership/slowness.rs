@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{AdminError, ChangeError, MemberState, add_server};
+use farleaf_membership::{AdminError, ChangeError, MemberState, add_server};
 use farleaf_sim::{LinkSpeed, NetworkOptions, RequiredEvent, ServerFault, ServerId, Slowdown};
 
 use crate::harness::Pool;

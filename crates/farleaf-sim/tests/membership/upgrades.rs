@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::{Address, Epoch, FormatLevel, Region, SeededBug};
-use farleaf_pool::cluster::{AdminError, ChangeError, JoinError, add_server, upgrade_pool};
+use farleaf_membership::{AdminError, ChangeError, JoinError, add_server, upgrade_pool};
 use farleaf_sim::{
     Cluster, ClusterOptions, Crash, HostId, KeyOrder, Load, NetworkOptions, RequiredEvent, ServerId,
 };

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{Configuration, Replica, Shard, observe};
+use farleaf_membership::{Configuration, Replica, Shard, observe};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, ServerFault, ServerId};

@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::force_drain_server;
+use farleaf_membership::force_drain_server;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, WorkloadShape};
 use farleaf_tree::{Bytes, Cause, Entries, Error, KeyRange, Request, Response};

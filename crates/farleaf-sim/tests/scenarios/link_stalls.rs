@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{force_drain_server, replace_server};
+use farleaf_membership::{force_drain_server, replace_server};
 use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{
     Cluster, Crash, Cut, Direction, KeyOrder, LOCK_RECOVERY_TIME, Load, WorkloadShape,

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, TaskSet};
-use farleaf_pool::cluster::{Joiner, Supervisor};
+use farleaf_membership::{Joiner, Supervisor};
 use farleaf_pool::{Inbox, Outbox, Session};
 use futures::FutureExt;
 
@@ -26,7 +26,7 @@ impl RawPeer {
         program: impl AsyncFnOnce(&Self) -> T,
     ) -> T {
         let joiner = Rc::new(Joiner::new(fabric.clone(), addresses));
-        let lease = joiner.join().await;
+        let lease = farleaf_pool::join_pool(&joiner).await;
         let (supervisor, mut tasks) =
             (Supervisor::new(joiner, lease.clone()), TaskSet::new(fabric));
         let session = Session::start(lease, supervisor.clone(), tasks.get_spawner());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{RestorePhase, RestoreState, swap_restore_state};
+use farleaf_membership::{RestorePhase, RestoreState, swap_restore_state};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, DiskOptions, HostId, RequiredEvent};
 use farleaf_tree::{Cause, Error, Response, read_pool_history};

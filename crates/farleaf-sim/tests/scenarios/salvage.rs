@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::{Address, Region, SeededBug};
-use farleaf_pool::cluster::{Recovery, RecoveryRisk, Shard, observe};
+use farleaf_membership::{Recovery, RecoveryRisk, Shard, observe};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};

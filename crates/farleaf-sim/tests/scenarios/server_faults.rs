@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::Purpose;
-use farleaf_pool::cluster::Status;
+use farleaf_membership::Status;
 use farleaf_sim::{
     BenchmarkOptions, BenchmarkReport, Cluster, Crash, Load, NetworkProfile, RequiredEvent,
     ServerFault, ServerId, WorkloadShape, run_benchmark,

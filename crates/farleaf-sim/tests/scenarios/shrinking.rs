@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{
+use farleaf_membership::{
     AdminError, ChangeError, Replica, Status, add_server, drain_server, force_drain_server,
     observe, replace_server,
 };

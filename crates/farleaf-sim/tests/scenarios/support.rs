@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug};
-use farleaf_pool::cluster::{RecoveryError, replace_server};
+use farleaf_membership::{RecoveryError, replace_server};
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};

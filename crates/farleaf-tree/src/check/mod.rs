@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, LeaseId};
-use farleaf_pool::cluster::{JoinError, Joiner, Lease, PoolIdentity};
+use farleaf_membership::{JoinError, Joiner, Lease, PoolIdentity};
 use farleaf_pool::layout::{GROUP_NODES, NodeId};
 use fixedbitset::FixedBitSet;
 use futures::StreamExt;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{ReplyData, Ticket};
+use farleaf_membership::{Replica, Shard};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{Replica, Shard};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{ENTRY_BYTES, TableEntry, get_entry_offset};
 use farleaf_pool::{get_lock_holder, wait_for_reply};

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_fabric::Address;
+use farleaf_membership::{Configuration, Replica, format};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{Configuration, Replica, format};
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::{Network, NetworkOptions, ServerId};
@@ -127,7 +127,7 @@ impl Pool {
         let addresses: Vec<_> = (0..3).map(|_| network.add_server().get_address()).collect();
         let configuration = network.run_task(async move |fabric| {
             format(&fabric, &addresses, |_| initial_nodes).await.unwrap();
-            farleaf_pool::cluster::observe(&fabric, &addresses).await.unwrap().configuration.clone()
+            farleaf_membership::observe(&fabric, &addresses).await.unwrap().configuration.clone()
         });
         Self { network, configuration }
     }

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_pool::cluster::Supervisor;
+use farleaf_membership::Supervisor;
 use farleaf_pool::layout::Pointer;
 
 use crate::admission::MIN_CONTENDING_WORKERS;

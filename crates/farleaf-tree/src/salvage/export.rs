@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use farleaf_pool::cluster::{RecoveryError, Survivors};
+use farleaf_membership::{RecoveryError, Survivors};
 use farleaf_pool::layout::Pointer;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};

@@ -25,10 +25,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug};
-use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{
+use farleaf_membership::{
     Configuration, LossRecord, Recovery, RecoveryError, RecoveryRisk, Survivors,
 };
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 use futures::{StreamExt, TryStreamExt, stream};
 

@@ -1,8 +1,8 @@
 //! Links the current leaves into a tree. A leaf is rewritten only if it is next to a lost range, is
 //! frozen, or has lost a value.
 
+use farleaf_membership::{RecoveryError, Survivors};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{RecoveryError, Survivors};
 use farleaf_pool::layout::Pointer;
 use futures::future::try_join_all;
 

@@ -22,7 +22,7 @@
 use std::collections::{BTreeSet, BinaryHeap};
 
 use farleaf_fabric::{LeaseId, SeededBug};
-use farleaf_pool::cluster::UnrevokedLeases;
+use farleaf_membership::UnrevokedLeases;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::NodeState;
 use rustc_hash::{FxHashMap, FxHashSet};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_membership::{RecoveryError, Survivors, UnrevokedLeases};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{RecoveryError, Survivors, UnrevokedLeases};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{NodeState, Table};
 use futures::{StreamExt, TryStreamExt, stream};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use farleaf_fabric::LeaseId;
-use farleaf_pool::cluster::{Configuration, RecoveryError, Survivors};
+use farleaf_membership::{Configuration, RecoveryError, Survivors};
 use farleaf_pool::layout::{NodeId, Pointer};
 use farleaf_pool::table::{GROUP_CAPACITY, NodeState, Table, TableEntry};
 use futures::future::try_join_all;

@@ -27,8 +27,8 @@ use std::time::{Duration, Instant};
 use std::{io, panic, thread};
 
 use farleaf_fabric::Fabric;
-use farleaf_pool::cluster::{self, JoinError};
-pub use farleaf_pool::cluster::{
+use farleaf_membership::JoinError;
+pub use farleaf_membership::{
     AdminError as MembershipError, ChangeError, FormatError, MemberState, MemberStatus,
     RecoveryError, RecoveryRisk, Status,
 };
@@ -149,14 +149,14 @@ pub fn format_pool(options: &Options) -> Result<(), AdminError> {
 /// Returns the members, capacity, leases and redundancy of the pool. It changes nothing, and works
 /// while members are unreachable.
 pub fn get_status(options: &Options) -> Result<Status, AdminError> {
-    run_on_fabric(options, cluster::get_status)
+    run_on_fabric(options, farleaf_membership::get_status)
 }
 
 /// As [`get_status`], at a cost that does not grow with the capacity, for periodic monitoring. Above
 /// 8 GiB of raw capacity, each `used_bytes` is extrapolated from a sample.
 pub fn estimate_status(options: &Options) -> Result<Status, AdminError> {
     run_on_fabric(options, async |fabric, addresses| {
-        cluster::estimate_status(fabric, addresses, MAX_SAMPLED_TABLES).await
+        farleaf_membership::estimate_status(fabric, addresses, MAX_SAMPLED_TABLES).await
     })
 }
 
@@ -182,7 +182,7 @@ pub fn check_pool_part(
     let thread_count = NonZeroU32::new(options.thread_count as u32).expect("the options are valid");
     let (part_count, first_index) =
         (count.saturating_mul(thread_count), index * thread_count.get());
-    let identity = cluster::PoolIdentity::default();
+    let identity = farleaf_membership::PoolIdentity::default();
     let check_part = |part_index| {
         let part = CheckOptions { part_count, part_index, ..CheckOptions::default() };
         run_on_fabric(options, async |fabric, addresses| {
@@ -206,7 +206,7 @@ pub fn check_pool_part(
 pub fn add_server(options: &Options, address: &str) -> Result<(), AdminError> {
     validate_address(address)?;
     run_on_fabric(options, async |fabric, addresses| {
-        cluster::add_server(fabric, addresses, address).await
+        farleaf_membership::add_server(fabric, addresses, address).await
     })
 }
 
@@ -214,7 +214,7 @@ pub fn add_server(options: &Options, address: &str) -> Result<(), AdminError> {
 /// The pool may be in use. It fails while a memory server or a connected program runs an earlier release,
 /// and cannot be undone.
 pub fn upgrade_pool(options: &Options) -> Result<u32, AdminError> {
-    run_on_fabric(options, cluster::upgrade_pool).map(|level| level.0)
+    run_on_fabric(options, farleaf_membership::upgrade_pool).map(|level| level.0)
 }
 
 /// Moves all data off the member at `address` and removes it from the pool, without lowering the copy
@@ -222,7 +222,7 @@ pub fn upgrade_pool(options: &Options) -> Result<u32, AdminError> {
 /// If too few are empty, it fails with [`ChangeError::NoReserve`].
 pub fn drain_server(options: &Options, address: &str) -> Result<(), AdminError> {
     run_on_fabric(options, async |fabric, addresses| {
-        cluster::drain_server(fabric, addresses, address).await
+        farleaf_membership::drain_server(fabric, addresses, address).await
     })
 }
 
@@ -230,7 +230,7 @@ pub fn drain_server(options: &Options, address: &str) -> Result<(), AdminError> 
 /// leaves shards without a backup, which take no writes.
 pub fn force_drain_server(options: &Options, address: &str) -> Result<(), AdminError> {
     run_on_fabric(options, async |fabric, addresses| {
-        cluster::force_drain_server(fabric, addresses, address).await
+        farleaf_membership::force_drain_server(fabric, addresses, address).await
     })
 }
 
@@ -243,7 +243,7 @@ pub fn replace_server(
 ) -> Result<(), AdminError> {
     validate_address(new_address)?;
     run_on_fabric(options, async |fabric, addresses| {
-        cluster::replace_server(fabric, addresses, old_address, new_address).await
+        farleaf_membership::replace_server(fabric, addresses, old_address, new_address).await
     })
 }
 
@@ -269,7 +269,7 @@ pub fn recover_pool_with_directory(
     export_directory: &Path,
 ) -> Result<RecoveryReport, AdminError> {
     let export_files = Cell::default();
-    let export = |configuration: &cluster::Configuration, layers: &[_]| {
+    let export = |configuration: &farleaf_membership::Configuration, layers: &[_]| {
         let (pool_id, loss_epoch) = (configuration.pool_id, configuration.salvage_epoch.0);
         let result = export::write_layers(export_directory, pool_id, loss_epoch, layers);
         result.map(|paths| export_files.set(paths)).map_err(|error| error.to_string())
@@ -280,7 +280,7 @@ pub fn recover_pool_with_directory(
         report.export_files = export_files.take();
         // The pool serves again, so the caller needs the report in any case.
         if report.refusal.is_none()
-            && let Err(error) = cluster::restore_backups(fabric, addresses).await
+            && let Err(error) = farleaf_membership::restore_backups(fabric, addresses).await
         {
             tracing::warn!(%error, "the pool is recovered, and some shards may have no backup");
         }

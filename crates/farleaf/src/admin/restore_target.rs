@@ -6,7 +6,7 @@
 
 use std::io;
 
-use farleaf_pool::cluster::{RestorePhase, RestoreState, swap_restore_state};
+use farleaf_membership::{RestorePhase, RestoreState, swap_restore_state};
 use farleaf_tree::{KeyRange, KeyRangeSet, PoolHistory, RecoveryReport};
 
 use super::dump_format::DumpOrigin;

@@ -7,7 +7,7 @@ use std::thread;
 
 use farleaf::admin::{self, AdminError, DumpOptions, FormatError, RestoreProgress, RestoreRefusal};
 use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES, keys};
-use farleaf_pool::cluster::estimate_status;
+use farleaf_membership::estimate_status;
 
 use crate::*;
 

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::RecoveryError;
+use farleaf_membership::RecoveryError;
 use farleaf_sim::{Cluster, ClusterOptions, ServerId, take_largest_allocation_bytes};
 use farleaf_tree::{Entries, RecoveryOptions, RecoveryReport, Request};
 

@@ -6,7 +6,7 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::RecoveryError;
+use farleaf_membership::RecoveryError;
 use farleaf_pool::table::NodeState;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent, ServerId};

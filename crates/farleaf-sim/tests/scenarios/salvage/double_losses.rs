@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{MemberState, Recovery};
+use farleaf_membership::{MemberState, Recovery};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, Image, RequiredEvent, ServerId};
 use farleaf_tree::{Bytes, KeyRange, RecoveryOptions};
 use fastrand::Rng;

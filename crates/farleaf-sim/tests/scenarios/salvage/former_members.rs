@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::{Epoch, SeededBug};
-use farleaf_pool::cluster::{RecoveryRisk, force_drain_server};
+use farleaf_membership::{RecoveryRisk, force_drain_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
 use farleaf_tree::{Cause, Error, RecoveryOptions, Response};

@@ -6,7 +6,7 @@ mod short_logs;
 use std::time::Duration;
 
 use farleaf_fabric::{Incarnation, SeededBug};
-use farleaf_pool::cluster::{RecoveryRisk, add_server};
+use farleaf_membership::{RecoveryRisk, add_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, HostId, Image, RequiredEvent, ServerId, Slowdown};
 use farleaf_tree::{RecoveryOptions, Response};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{ChangeError, RecoveryError};
+use farleaf_membership::{ChangeError, RecoveryError};
 use farleaf_sim::ServerId;
 
 use super::{

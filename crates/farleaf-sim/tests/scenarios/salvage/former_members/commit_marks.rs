@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_pool::cluster::observe;
+use farleaf_membership::observe;
 use farleaf_pool::layout::NodeId;
 use farleaf_pool::{Session, wait_for_reply};
 use farleaf_sim::Crash;

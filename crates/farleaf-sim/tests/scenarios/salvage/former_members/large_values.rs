@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
-use farleaf_pool::cluster::add_server;
+use farleaf_membership::add_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Cut, Direction, RequiredEvent, ServerId};
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::{Address, Region, SeededBug};
-use farleaf_pool::cluster::add_server;
+use farleaf_membership::add_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Crash, ServerId};
 use farleaf_tree::RecoveryOptions;

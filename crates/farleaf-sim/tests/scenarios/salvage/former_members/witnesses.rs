@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use farleaf_pool::cluster::add_server;
+use farleaf_membership::add_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Cut, Direction, ServerId};
 use farleaf_tree::RecoveryOptions;

@@ -1,0 +1,389 @@
+//! The members of a pool and the replicas of its shards, in one epoch.
+
+use std::sync::Arc;
+
+use farleaf_fabric::control::ServerInfo;
+use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
+use farleaf_layout::ChecksumKey;
+use farleaf_layout::Geometry;
+use serde::{Deserialize, Serialize};
+
+use super::restore_state::RestoreState;
+use super::transfers::Progress;
+
+/// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
+pub(super) const MIN_MEMBERS: usize = 3;
+pub(super) const MAX_MEMBERS: usize = 128;
+pub(super) const MAX_SHARDS: usize = 12_288;
+pub(super) const MAX_EXTENTS: u32 = 16_384;
+/// Beyond this many evicted addresses, the oldest is forgotten.
+pub(super) const MAX_EVICTED_ADDRESSES: usize = 32;
+/// A host name of 253 bytes, a colon and a port.
+pub(super) const MAX_ADDRESS_BYTES: usize = 259;
+
+/// One incarnation of a memory server that belongs to the pool.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Where workers connect to it.
+    pub address: String,
+    /// A server that reports another incarnation is not this member.
+    pub incarnation: Incarnation,
+    /// Number of extents in its data region.
+    pub extent_count: u32,
+    /// Whether its replicas are being moved to the other members, after which it leaves.
+    pub is_draining: bool,
+    /// The extents from this index on were never assigned, so they hold only zeros.
+    pub(super) clean_extent_start: u32,
+    /// The index of its start record on every member. No other member has the same.
+    pub(super) start_slot: u8,
+}
+
+impl Member {
+    pub(super) fn count_extents(info: &ServerInfo, geometry: Geometry) -> u32 {
+        (info.capacity_bytes / geometry.get_extent_bytes()).min(MAX_EXTENTS.into()) as u32
+    }
+
+    pub(super) fn new(
+        address: &str,
+        info: &ServerInfo,
+        geometry: Geometry,
+        start_slot: u8,
+    ) -> Self {
+        Self {
+            address: address.to_owned(),
+            incarnation: info.incarnation,
+            extent_count: Self::count_extents(info, geometry),
+            is_draining: false,
+            clean_extent_start: 0,
+            start_slot,
+        }
+    }
+}
+
+/// The location of one copy of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// Index into [`Configuration::members`].
+    pub member: u16,
+    /// Index of the extent in that member's data region.
+    pub extent: u32,
+}
+
+impl Replica {
+    pub(super) fn get_member_index(self) -> usize {
+        self.member.into()
+    }
+}
+
+/// The replicas of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// Serves reads and holds the lock words. It is always complete.
+    pub primary: Replica,
+    /// Takes each write first. It equals `primary` if no member has room for a second copy: the
+    /// shard is then readable and not writable.
+    pub backup: Replica,
+}
+
+impl Shard {
+    /// Returns whether a second replica is assigned. It may be incomplete.
+    pub fn has_backup(&self) -> bool {
+        self.backup != self.primary
+    }
+
+    /// Returns the role of `member` in this shard.
+    pub(super) fn get_role(&self, member: usize) -> Option<Role> {
+        [Role::Primary, Role::Backup]
+            .into_iter()
+            .find(|&role| self.get_replica(role).get_member_index() == member)
+    }
+
+    pub(super) fn get_replica(&self, role: Role) -> Replica {
+        match role {
+            Role::Primary => self.primary,
+            Role::Backup => self.backup,
+        }
+    }
+
+    /// Returns the replica that does not have `role`.
+    pub(super) fn get_partner(&self, role: Role) -> Replica {
+        match role {
+            Role::Primary => self.backup,
+            Role::Backup => self.primary,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Role {
+    Primary,
+    Backup,
+}
+
+/// Why an extent is being filled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Purpose {
+    /// The target is the shard's backup. Writes resume as soon as the transfer is complete.
+    Replicate,
+    /// The target is filled while the shard takes writes, ahead of a move to this role. A writer marks
+    /// its group as dirty there.
+    Precopy(Role),
+    /// The target gets the dirty groups of its precopy, and takes this role in the next configuration.
+    Move(Role),
+    /// The target is a replica of a staged shard, and gets empty tables.
+    Clear,
+    /// The target is the primary of a shard that has lost all copies, and gets empty tables.
+    Reset,
+}
+
+/// An extent that is incomplete until its marker is set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Transfer {
+    pub(super) shard: usize,
+    pub(super) purpose: Purpose,
+    pub(super) target: Replica,
+    /// The epoch that assigned the target.
+    pub(super) epoch: Epoch,
+    /// Whether the target may hold the bytes of an earlier assignment.
+    pub(super) is_dirty: bool,
+}
+
+impl Transfer {
+    /// Returns the marker word that declares this transfer complete. No other assignment of the
+    /// target extent has the same marker, and bit 14 is clear.
+    pub(super) fn get_marker(&self) -> u64 {
+        let is_move = matches!(self.purpose, Purpose::Move(_));
+        self.epoch.0 << 16 | u64::from(is_move) << 15 | self.shard as u64
+    }
+
+    pub(super) fn is_precopy(&self) -> bool {
+        matches!(self.purpose, Purpose::Precopy(_))
+    }
+
+    /// Returns whether the target is already a replica of the shard.
+    pub(super) fn fills_replica(&self) -> bool {
+        matches!(self.purpose, Purpose::Replicate | Purpose::Reset)
+    }
+
+    /// Returns the move that follows a precopy.
+    pub(super) fn to_move(self) -> Option<Self> {
+        let Purpose::Precopy(role) = self.purpose else { return None };
+        Some(Self { purpose: Purpose::Move(role), ..self })
+    }
+}
+
+/// A replica on a [`FormerMember`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FormerReplica {
+    pub(super) shard: usize,
+    pub(super) extent: u32,
+    pub(super) role: Role,
+    /// The epoch of the transfer that was filling it. It then has only the groups with that marker.
+    pub(super) transfer_epoch: Option<Epoch>,
+    /// Only release 0.5.0 has set these, for a backup and for a primary. See [`FormerReplica::has_diverged`].
+    pub(super) divergence_flags: [bool; 2],
+}
+
+impl FormerReplica {
+    /// Returns whether release 0.5.0 has used the shard without a backup. It did not mark the unresolved commits,
+    /// so each node with a lock word on this replica may differ from what readers have seen.
+    pub(super) fn has_diverged(&self) -> bool {
+        self.divergence_flags.contains(&true)
+    }
+
+    /// Returns a transfer with the markers of the one that `epoch` has assigned to this replica.
+    pub(super) fn describe_transfer(&self, epoch: Epoch) -> Transfer {
+        let (shard, target) = (self.shard, Replica { member: 0, extent: self.extent });
+        Transfer { shard, purpose: Purpose::Replicate, target, epoch, is_dirty: true }
+    }
+}
+
+/// A removed member, with its replicas of the shards that may not have two complete copies again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FormerMember {
+    pub(super) member: Member,
+    /// The first epoch without it.
+    pub(super) epoch: Epoch,
+    /// Whether a recovery has given its data up.
+    pub(super) is_abandoned: bool,
+    /// In shard order.
+    pub(super) replicas: Vec<FormerReplica>,
+}
+
+/// An address at which a server is admitted again when it answers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct EvictedServer {
+    pub(super) address: String,
+    /// It is 0 if that server has been readmitted at another address.
+    pub(super) incarnation: Incarnation,
+    /// The first epoch without it. Only a pool that has split off can have raised it to that one.
+    pub(super) epoch: Epoch,
+    /// Whether the operator has accepted the loss of any newer data on it.
+    pub(super) is_discarded: bool,
+    /// Whether the pool has grown without it, so that its return continues the growth.
+    pub(super) adds_shards: bool,
+}
+
+/// An unfinished recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RecoveryState {
+    /// The random id of the only process that may use the pool.
+    pub(super) owner: u64,
+    /// Whether nodes may be missing.
+    pub(super) needs_salvage: bool,
+    /// The last epoch that can have had a session, before this recovery and the interrupted ones that it resumes.
+    pub(super) last_session_epoch: Epoch,
+    /// The last epoch in which a session can have written to a group that no member has.
+    pub(super) last_lost_write_epoch: Epoch,
+    /// A field of the stored format that nothing reads.
+    pub(super) reserved: bool,
+}
+
+/// The shards that the next change removes if they have no allocated node. No session of this epoch
+/// allocates one in them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Seal {
+    /// The shards from this index on are sealed.
+    pub(super) first_shard: usize,
+    /// The address whose drain starts with their removal.
+    pub(super) drained_address: Option<String>,
+}
+
+/// The nodes in which a recovery has listed the data that has no copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossRecord {
+    /// The pointer to the first node.
+    pub head_word: u64,
+    /// The number of listed ranges.
+    pub range_count: u64,
+}
+
+/// The members and the placement of a pool in one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// The formats that workers may write.
+    pub level: FormatLevel,
+    /// The stored bytes, if Farleaf 0.5.0 has chosen this configuration. All copies of a record must be equal.
+    #[serde(skip)]
+    pub(super) level3_body: Option<Arc<[u8]>>,
+    /// The number of this configuration. The first is 1.
+    pub epoch: Epoch,
+    /// The identity of the pool, which never changes.
+    pub pool_id: u64,
+    /// The key of all checksums over users' bytes, which never changes.
+    pub checksum_key: ChecksumKey,
+    /// The shard size, which never changes.
+    pub geometry: Geometry,
+    /// The members. An index is valid in this epoch only.
+    pub members: Vec<Member>,
+    /// The shards. Later epochs may append shards, and remove empty ones from the end.
+    pub shards: Vec<Shard>,
+    /// It exists until the operator accepts the loss.
+    pub loss_record: Option<LossRecord>,
+    /// The epoch in which the last recovery that rebuilt the nodes finished, or 0.
+    pub salvage_epoch: Epoch,
+    pub(super) recovery: Option<RecoveryState>,
+    pub(super) scratch_slot_count: u32,
+    pub(super) scratch_slot_bytes: u32,
+    pub(super) transfers: Vec<Transfer>,
+    /// The shards that the next planned change appends.
+    pub(super) staged_shards: Vec<Shard>,
+    pub(super) evicted_servers: Vec<EvictedServer>,
+    /// The address of an evicted server that has data which the members lack.
+    pub(super) newer_server: Option<String>,
+    /// In order of removal.
+    pub(super) former_members: Vec<FormerMember>,
+    /// Whether replicas are moved until the members are equally full.
+    pub(super) is_rebalancing: bool,
+    /// Whether shards are staged after rebalancing, to use the capacity of an added server.
+    pub(super) is_growing: bool,
+    /// The progress of restores from a dump.
+    pub restore: RestoreState,
+    pub(super) seal: Option<Seal>,
+    /// The largest number of shards before a removal, or 0. Stale pointers may lead to all of those.
+    pub(super) peak_shard_count: usize,
+}
+
+impl Configuration {
+    /// Returns whether a recovery is required, or has begun and not finished. No session runs meanwhile.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_some() || self.newer_server.is_some()
+    }
+
+    /// Returns whether the unfinished recovery must rebuild the data structure in the nodes.
+    pub fn needs_salvage(&self) -> bool {
+        self.recovery.is_some_and(|state| state.needs_salvage)
+    }
+
+    /// Returns whether every shard has a second replica, which may be incomplete.
+    pub fn has_all_backups(&self) -> bool {
+        self.shards.iter().all(Shard::has_backup)
+    }
+
+    /// Returns the number of shards in which this epoch allocates nodes.
+    pub fn count_unsealed_shards(&self) -> usize {
+        self.seal.as_ref().map_or(self.shards.len(), |it| it.first_shard.min(self.shards.len()))
+    }
+
+    /// Returns a complete replica of each shard, unless all are on members for which `is_missing`
+    /// holds. `progress` is that of the transfers.
+    pub(super) fn find_sources(
+        &self,
+        progress: &[Progress],
+        is_missing: impl Fn(usize) -> bool,
+    ) -> Vec<Option<Replica>> {
+        let mut replicas: Vec<_> = self.shards.iter().map(|s| vec![s.primary, s.backup]).collect();
+        for (transfer, _) in self.transfers.iter().zip(progress).filter(|it| !it.1.is_complete) {
+            if let Some(replicas) = replicas.get_mut(transfer.shard) {
+                replicas.retain(|&replica| replica != transfer.target);
+            }
+        }
+        let is_present = |replica: &Replica| !is_missing(replica.get_member_index());
+        replicas.into_iter().map(|replicas| replicas.into_iter().find(is_present)).collect()
+    }
+
+    pub(super) fn find_member(&self, incarnation: Incarnation) -> Option<usize> {
+        self.members.iter().position(|member| member.incarnation == incarnation)
+    }
+
+    pub(super) fn find_address(&self, address: &str) -> Option<usize> {
+        self.members.iter().position(|member| member.address == address)
+    }
+
+    pub(super) fn find_evicted(&self, address: &str) -> Option<&EvictedServer> {
+        self.evicted_servers.iter().find(|evicted| evicted.address == address)
+    }
+
+    pub(super) fn list_evicted_addresses(&self) -> impl Iterator<Item = &String> {
+        self.evicted_servers.iter().map(|evicted| &evicted.address)
+    }
+
+    pub(super) fn get_next_epoch(&self) -> Epoch {
+        Epoch(self.epoch.0 + 1)
+    }
+
+    /// Returns the number of members that form a majority.
+    pub(super) fn get_quorum_size(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    /// Returns whether a drain, a rebalancing, a growth or a seal needs another configuration.
+    pub(super) fn has_unfinished_plan(&self) -> bool {
+        self.is_rebalancing
+            || self.is_growing
+            || self.seal.is_some()
+            || !self.staged_shards.is_empty()
+            || self.members.iter().any(|member| member.is_draining)
+    }
+
+    /// Returns whether this configuration names a batch of moves. No write starts in it.
+    pub(super) fn has_moves(&self) -> bool {
+        self.transfers.iter().any(|transfer| matches!(transfer.purpose, Purpose::Move(_)))
+    }
+
+    /// Returns whether `info` has the scratch layout of the members.
+    pub(super) fn matches_scratch(&self, info: &ServerInfo) -> bool {
+        (info.scratch_slot_count, info.scratch_slot_bytes)
+            == (self.scratch_slot_count, self.scratch_slot_bytes)
+    }
+}

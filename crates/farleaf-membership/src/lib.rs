@@ -1,0 +1,76 @@
+//! Membership: which memory servers form the pool, and where the replicas of each shard are.
+//!
+//! A [`Configuration`] holds for one epoch. A worker obtains a [`Lease`] on all of its members from
+//! a [`Joiner`], and runs a [`Supervisor`] for as long as it uses that lease. There is no
+//! coordinator: the workers detect failures, choose each next configuration by Paxos over words in
+//! the members' metadata regions, and copy shards. docs/membership.md gives the protocol.
+
+mod acceptor;
+mod admin;
+mod admission;
+mod attempt;
+mod avoidance;
+mod change;
+mod commit_log;
+mod configuration;
+mod consensus;
+mod contact;
+mod copy;
+mod error;
+mod eviction;
+mod format;
+mod heartbeat;
+mod identity;
+mod installation;
+mod joiner;
+mod lease;
+mod lease_tables;
+mod log_positions;
+mod metadata;
+mod placement;
+mod pool_identity;
+mod readiness;
+mod recovery;
+mod reinstatement;
+mod report;
+mod restoration;
+mod restore_state;
+mod risk;
+mod shrinking;
+mod slots;
+mod slowness;
+mod starts;
+mod status;
+mod successors;
+mod supervisor;
+mod suspicion;
+mod transfers;
+mod unrevoked;
+mod upgrade;
+mod upkeep;
+mod usage;
+mod veto;
+
+pub use self::contact::sleep_randomly;
+pub use admin::{
+    add_server, drain_server, force_drain_server, join_with_timeout, replace_server,
+    restore_backups,
+};
+pub use avoidance::Avoidance;
+pub use commit_log::CommitLog;
+pub use configuration::{Configuration, LossRecord, Member, Replica, Shard};
+pub use error::{AdminError, ChangeError, FormatError, JoinError, RecoveryError, SessionEnd};
+pub use format::format;
+pub use heartbeat::wait_for_tick_within;
+pub use joiner::{Joiner, observe};
+pub use lease::Lease;
+pub use metadata::ZERO_WORD;
+pub use pool_identity::PoolIdentity;
+pub use recovery::{Damage, Recovery, Survivors};
+pub use restore_state::{RestorePhase, RestoreState, swap_restore_state};
+pub use risk::RecoveryRisk;
+pub use slots::RELEASE_DELAY;
+pub use status::{MemberState, MemberStatus, Status, estimate_status, get_status};
+pub use supervisor::Supervisor;
+pub use unrevoked::UnrevokedLeases;
+pub use upgrade::upgrade_pool;

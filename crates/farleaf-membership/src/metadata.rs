@@ -1,0 +1,102 @@
+//! The layout of the metadata region.
+
+mod level3;
+mod record;
+
+use farleaf_fabric::wire::{METADATA_REGION_BYTES, WORD_BYTES};
+use farleaf_fabric::{Address, Link, Region, ReplyData, Ticket};
+
+pub(super) use self::record::{Proposal, Record, RecordSlot};
+use super::configuration::MAX_EXTENTS;
+use super::error::JoinError;
+use super::log_positions::PositionRecord;
+
+pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
+pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
+/// Per extent: the marker word, then the copy lock word.
+pub(super) const TRANSFER_ENTRY_BYTES: usize = 16;
+
+const PROPOSAL_SLOT_BYTES: usize = 768;
+const CONFIGURATION_SLOT_COUNT: u64 = 4;
+pub(super) const CONFIGURATION_SLOT_BYTES: usize = 320 << 10;
+
+/// The id of the pool that has claimed the server, or 0.
+pub(super) const CLAIM_WORD: Address = Address { region: Region::Metadata, offset: 0 };
+/// See [`AcceptorState`](super::acceptor::AcceptorState).
+pub(super) const ACCEPTOR_WORD: Address = CLAIM_WORD.add_offset(64);
+/// Nothing writes it. It stands for the lock word of a node in a removed shard.
+pub const ZERO_WORD: Address = CLAIM_WORD.add_offset(512);
+/// The latest start of this server that was verified against the records on all members.
+pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
+/// Takes the writes of [`transfer_probe`]. Nothing depends on its content.
+const PROBE_AREA: Address = CLAIM_WORD.add_offset(1536);
+const PROBE_AREA_BYTES: usize = 512;
+/// One word for each `start_slot`.
+const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);
+/// One [`PositionRecord`] for each `start_slot`, at the end of the region.
+const POSITION_RECORDS: Address =
+    CLAIM_WORD.add_offset(METADATA_REGION_BYTES - (1 << u8::BITS) * PositionRecord::BYTES as u64);
+const PROPOSALS: Address = CLAIM_WORD.add_offset(4096);
+const REPORTS: Address =
+    PROPOSALS.add_offset(PROPOSAL_SLOT_COUNT as u64 * PROPOSAL_SLOT_BYTES as u64);
+const TRANSFERS: Address = REPORTS.add_offset(MAX_SCRATCH_SLOTS as u64 * WORD_BYTES as u64);
+const CONFIGURATIONS: Address =
+    TRANSFERS.add_offset(MAX_EXTENTS as u64 * TRANSFER_ENTRY_BYTES as u64);
+
+// Release 0.5.0 has left records between the two.
+const _: () = assert!(
+    CONFIGURATIONS.offset + CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64
+        <= POSITION_RECORDS.offset
+);
+
+/// Returns the address of the suspicion report of the lease in scratch slot `slot`.
+pub(super) fn locate_report(slot: u32) -> Address {
+    REPORTS.add_offset(u64::from(slot) * WORD_BYTES as u64)
+}
+
+pub(super) fn locate_start_record(start_slot: u8) -> Address {
+    START_RECORDS.add_offset(u64::from(start_slot) * WORD_BYTES as u64)
+}
+
+pub(super) fn locate_position_record(start_slot: u8) -> Address {
+    POSITION_RECORDS.add_offset(u64::from(start_slot) * PositionRecord::BYTES as u64)
+}
+
+pub(super) fn locate_marker(extent: u32) -> Address {
+    TRANSFERS.add_offset(u64::from(extent) * TRANSFER_ENTRY_BYTES as u64)
+}
+
+pub(super) fn locate_copy_lock(extent: u32) -> Address {
+    locate_marker(extent).add_offset(WORD_BYTES as u64)
+}
+
+/// Waits for the result of a verb on `link`. The next step of a vote, a ballot or a copy depends on it,
+/// so it does not wait for the pace.
+pub(super) async fn wait_for_verb(link: &Link, ticket: Ticket) -> Result<ReplyData, JoinError> {
+    link.expedite();
+    ticket.await.map_err(|error| JoinError::from_link_error(link, error))
+}
+
+/// Sends `byte_count` bytes to the server of `link`, and receives as many. It changes nothing.
+pub(super) async fn transfer_probe(link: &Link, byte_count: usize) -> Result<(), JoinError> {
+    post_probe_writes(link, byte_count);
+    wait_for_verb(link, post_probe_read(link, byte_count)).await.map(drop)
+}
+
+/// Posts writes of `byte_count` bytes that change nothing, and returns the ticket of their end.
+pub(super) fn post_probe_writes(link: &Link, byte_count: usize) -> Ticket {
+    for _ in 0..byte_count / PROBE_AREA_BYTES {
+        link.write(PROBE_AREA, &[0; PROBE_AREA_BYTES]);
+    }
+    link.ping()
+}
+
+/// Posts a read of `byte_count` bytes, whose content has no meaning.
+pub(super) fn post_probe_read(link: &Link, byte_count: usize) -> Ticket {
+    link.read(CLAIM_WORD, byte_count)
+}
+
+/// Reads the word at `address`.
+pub(super) async fn read_word(link: &Link, address: Address) -> Result<u64, JoinError> {
+    Ok(wait_for_verb(link, link.read(address, WORD_BYTES)).await?.get_word(0))
+}

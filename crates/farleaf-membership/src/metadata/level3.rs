@@ -1,0 +1,136 @@
+//! The records that Farleaf 0.5.0 has stored. This release reads them, and writes none of its own in that encoding.
+//!
+//! The encoding is positional. Before a type that is used here changes, its old definition moves to this file,
+//! with a conversion. The tests hold the bytes of 0.5.0.
+
+use std::sync::Arc;
+
+use farleaf_fabric::{Epoch, FormatLevel};
+use farleaf_layout::ChecksumKey;
+use farleaf_layout::Geometry;
+use serde::Deserialize;
+
+use crate::change::Change;
+use crate::configuration::{
+    Configuration, EvictedServer, FormerMember, LossRecord, Member, RecoveryState, Shard, Transfer,
+};
+
+#[derive(Deserialize)]
+struct StoredConfiguration {
+    epoch: Epoch,
+    pool_id: u64,
+    checksum_key: ChecksumKey,
+    geometry: Geometry,
+    members: Vec<Member>,
+    shards: Vec<Shard>,
+    loss_record: Option<LossRecord>,
+    salvage_epoch: Epoch,
+    recovery: Option<RecoveryState>,
+    scratch_slot_count: u32,
+    scratch_slot_bytes: u32,
+    transfers: Vec<Transfer>,
+    staged_shards: Vec<Shard>,
+    evicted_servers: Vec<EvictedServer>,
+    newer_server: Option<String>,
+    former_members: Vec<FormerMember>,
+    is_rebalancing: bool,
+    is_growing: bool,
+}
+
+pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
+    let stored: StoredConfiguration = postcard::from_bytes(body).ok()?;
+    Some(Configuration {
+        level: FormatLevel::LEVEL_3,
+        level3_body: Some(Arc::from(body)),
+        epoch: stored.epoch,
+        pool_id: stored.pool_id,
+        checksum_key: stored.checksum_key,
+        geometry: stored.geometry,
+        members: stored.members,
+        shards: stored.shards,
+        loss_record: stored.loss_record,
+        salvage_epoch: stored.salvage_epoch,
+        recovery: stored.recovery,
+        scratch_slot_count: stored.scratch_slot_count,
+        scratch_slot_bytes: stored.scratch_slot_bytes,
+        transfers: stored.transfers,
+        staged_shards: stored.staged_shards,
+        evicted_servers: stored.evicted_servers,
+        newer_server: stored.newer_server,
+        former_members: stored.former_members,
+        is_rebalancing: stored.is_rebalancing,
+        is_growing: stored.is_growing,
+        seal: None,
+        peak_shard_count: 0,
+        restore: Default::default(),
+    })
+}
+
+pub(super) fn decode_change(body: &[u8]) -> Option<Change> {
+    postcard::from_bytes(body).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every field and every purpose of a transfer occurs in it.
+    const CONFIGURATION: &str = "\
+        094d01010101010101010101010101010101010101010101010101010101010101010803026d300a14001500026d310b1401\
+        1501026d320c14001502020003010402050205011e1f02012801070600408020050000010408010001000104080100020101\
+        040801000301040801000401040801010106020701026d330d08000101026d3401026d330d14001503080101010901010501\
+        000100";
+
+    /// By the name of its variant: a change.
+    const CHANGES: [(&str, &str); 12] = [
+        ("Evict", "00026d31"),
+        ("Reinstate", "01"),
+        ("Admit", "02026d31ffffffffffffffffff01006340802001"),
+        ("Readmit", "03026d31050001"),
+        ("Grow", "04"),
+        ("Drain", "05026d31"),
+        ("Advance", "06"),
+        ("StartMoves", "0703"),
+        ("Stop", "08026d31"),
+        ("Recover", "090402010101026d3106070100"),
+        ("ContinueRecovery", "0a0001"),
+        ("Relocate", "0b010001"),
+    ];
+
+    fn parse_hex(text: &str) -> Vec<u8> {
+        let parse_byte = |index| u8::from_str_radix(&text[index..index + 2], 16).unwrap();
+        (0..text.len()).step_by(2).map(parse_byte).collect()
+    }
+
+    #[test]
+    fn decodes_a_configuration_of_0_5_0() {
+        let configuration = decode_configuration(&parse_hex(CONFIGURATION)).unwrap();
+        let Configuration { level, epoch, pool_id, members, shards, .. } = &configuration;
+        assert_eq!((*level, *epoch, *pool_id), (FormatLevel::LEVEL_3, Epoch(9), 77));
+        let members: Vec<_> =
+            members.iter().map(|it| (&*it.address, it.incarnation.0, it.start_slot)).collect();
+        assert_eq!(members, [("m0", 10, 0), ("m1", 11, 1), ("m2", 12, 2)]);
+        let extents: Vec<_> =
+            shards.iter().map(|it| (it.primary.extent, it.backup.extent)).collect();
+        assert_eq!(extents, [(3, 4), (5, 5)]);
+        assert_eq!(configuration.loss_record, Some(LossRecord { head_word: 30, range_count: 31 }));
+        assert_eq!(configuration.recovery.unwrap().owner, 40);
+        let purposes: Vec<_> = configuration.transfers.iter().map(|it| it.purpose).collect();
+        assert_eq!(
+            format!("{purposes:?}"),
+            "[Replicate, Precopy(Primary), Move(Backup), Clear, Reset]"
+        );
+        assert_eq!(configuration.evicted_servers[0].address, "m3");
+        assert_eq!(configuration.newer_server.as_deref(), Some("m4"));
+        assert_eq!(configuration.former_members[0].replicas[0].extent, 9);
+        assert!(configuration.is_rebalancing && !configuration.is_growing);
+    }
+
+    #[test]
+    fn decodes_every_change_of_0_5_0() {
+        for (name, text) in CHANGES {
+            let change = format!("{:?}", decode_change(&parse_hex(text)).unwrap());
+            assert_eq!(change.split(' ').next(), Some(name));
+        }
+    }
+}

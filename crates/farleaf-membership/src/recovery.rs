@@ -1,0 +1,440 @@
+//! Exclusive access to a pool that has lost more members than an eviction can remove.
+//!
+//! One change removes all missing members, gives each lost shard an empty replica, and names its
+//! proposer as the *owner*. No session starts until the owner has finished, so the owner writes nodes
+//! without locks. Another recovery replaces the owner in a new epoch, which fences the first.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::{Epoch, Fabric, Link, ReplyData, SeededBug};
+use farleaf_layout::table::Table;
+use farleaf_layout::{GROUP_NODES, NODE_BYTES, NodeId};
+use futures::future::try_join_all;
+
+use super::attempt::{Attempt, Mode};
+use super::change::Change;
+use super::configuration::{Configuration, LossRecord, Replica};
+use super::contact::sleep_randomly;
+use super::error::{JoinError, RecoveryError};
+use super::heartbeat::{SESSION_END_TIME, TICK};
+use super::joiner::Joiner;
+use super::lease::PartialLease;
+use super::metadata::wait_for_verb;
+use super::restoration::{FormerCopies, GroupSource, GroupSources};
+use super::risk::RecoveryRisk;
+use super::transfers::Transfers;
+use super::unrevoked::UnrevokedLeases;
+
+/// A step fails when it has not obtained a lease or a ballot for this long.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a pool has lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Damage {
+    /// The members that do not answer, or have restarted without their data.
+    pub missing_servers: Vec<String>,
+    /// The number of shards without a complete copy on the other members.
+    pub lost_shard_count: u64,
+    /// Why a recovery could do harm.
+    pub risk: Option<RecoveryRisk>,
+}
+
+/// One run of `farleaf recover`.
+pub struct Recovery {
+    joiner: Joiner,
+    owner: u64,
+    addresses: Vec<String>,
+    is_forced: bool,
+    accepts_loss: bool,
+    /// The configuration of the latest lease.
+    configuration: RefCell<Option<Rc<Configuration>>>,
+}
+
+/// A lease on the members that answer.
+pub struct Survivors {
+    lease: PartialLease,
+    /// By member: why the lease is not open there.
+    errors: Vec<Option<JoinError>>,
+    /// By shard: its complete replica.
+    sources: Vec<Option<Replica>>,
+    former_copies: FormerCopies,
+    /// In a preview, the groups of the other shards that have a copy.
+    groups: GroupSources,
+    /// Whether only a missing member could prove that the survivors have the latest data.
+    is_unverified: bool,
+}
+
+impl Recovery {
+    /// Creates a recovery of the pool that `addresses` lead to. It changes nothing while there is a
+    /// [`RecoveryRisk`] that [`Recovery::accepts_risk`] rejects.
+    pub fn new(
+        fabric: &Rc<Fabric>,
+        addresses: &[String],
+        is_forced: bool,
+        accepts_loss: bool,
+    ) -> Self {
+        let (joiner, owner) =
+            (Joiner::new(fabric.clone(), addresses.to_vec()), fabric.generate_random());
+        let (addresses, configuration) = (addresses.to_vec(), RefCell::default());
+        Self { joiner, owner, addresses, is_forced, accepts_loss, configuration }
+    }
+
+    /// Returns whether the operator has overridden `risk`.
+    pub fn accepts_risk(&self, risk: &RecoveryRisk) -> bool {
+        // With a loss record, the operator accepts its ranges, and may not know of a new failure.
+        let has_record =
+            self.configuration.borrow().as_ref().is_some_and(|it| it.loss_record.is_some());
+        (self.is_forced || self.accepts_loss && !has_record)
+            && (self.accepts_loss || !risk.may_serve_old_data())
+    }
+
+    /// Runs `work` under a new lease, while the pool may be in use. `work` must not write.
+    pub async fn inspect_pool<T>(
+        &self,
+        work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        self.open_lease().await?.run_and_release(work).await
+    }
+
+    /// As [`Recovery::inspect_pool`], and `work` can also read the groups of lost shards that a recovery would keep.
+    pub async fn preview_pool<T>(
+        &self,
+        work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let preview = async |survivors: &Survivors| {
+            let Survivors { lease, sources, former_copies, .. } = survivors;
+            let run = async |groups| work(&survivors.with_sources(sources.clone(), groups)).await;
+            former_copies.run_with_groups(lease, sources, run).await?
+        };
+        self.inspect_pool(preview).await
+    }
+
+    /// Runs `work` under a new lease on all members, as the owner. [`Recovery::acquire_pool`] must
+    /// have succeeded.
+    pub async fn run_exclusively<T>(
+        &self,
+        work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let run_as_owner = async |survivors: &Survivors| {
+            self.verify_ownership(survivors)?;
+            let lease = survivors.lease.to_complete().expect("no member is missing");
+            if let Some(address) = survivors.former_copies.unreachable_address.clone() {
+                self.verify_acceptance(RecoveryRisk::UnreachableCopy { address })?;
+            }
+            survivors.former_copies.restore_groups(&lease).await?;
+            Transfers::new(Rc::new(lease)).complete_all().await?;
+            let shards = survivors.lease.configuration.shards.iter();
+            let sources = shards.map(|it| Some(it.primary)).collect();
+            work(&survivors.with_sources(sources, GroupSources::new())).await
+        };
+        self.inspect_pool(run_as_owner).await
+    }
+
+    /// Stops all sessions and removes the missing members. Restarted ones rejoin empty.
+    ///
+    /// The new epoch does not fence a session that reaches only missing members, and two of those that
+    /// share a shard confirm its reads. If they may be running, this waits until such a session has ended.
+    pub async fn acquire_pool(&self) -> Result<(), RecoveryError> {
+        let may_have_stale_session = Cell::new(false);
+        let plan_change = async |survivors: &Survivors| {
+            if self.is_owner(&survivors.lease.configuration) {
+                return Ok(None);
+            }
+            let (lease, risk) = (&survivors.lease, survivors.get_damage().risk);
+            // The previous owner may have been interrupted during its wait.
+            if risk.is_some() || lease.configuration.is_recovering() {
+                may_have_stale_session.set(true);
+            }
+            risk.map_or(Ok(()), |risk| self.verify_acceptance(risk))?;
+            let reinstatement = lease.prepare_reinstatement(&self.joiner).await?;
+            if reinstatement.is_some() {
+                return Ok(reinstatement);
+            }
+            let is_epoch_unused = lease.check_epoch_unused().await?
+                && !lease.fabric.has_bug(SeededBug("salvage-counts-unused-epoch"));
+            let create_change = |successors| Change::Recover {
+                owner: self.owner,
+                missing_mask: lease.list_missing().iter().map(|member| 1 << member).sum(),
+                successors,
+                has_all_shards: survivors.sources.iter().all(Option::is_some),
+                is_epoch_unused,
+            };
+            let change = lease.choose_successors(&survivors.errors, &self.addresses, create_change);
+            Ok(Some(change.await?))
+        };
+        self.propose_changes(plan_change).await?;
+        let fabric = &self.joiner.fabric;
+        if may_have_stale_session.get() && !fabric.has_bug(SeededBug("recover-without-wait")) {
+            tracing::info!(
+                "waiting {SESSION_END_TIME:?} for sessions on the missing servers to end"
+            );
+            fabric.sleep(SESSION_END_TIME).await;
+        }
+        Ok(())
+    }
+
+    /// Replaces the loss record of the configuration. With `is_finished`, sessions start again.
+    pub async fn commit_progress(
+        &self,
+        loss_record: Option<LossRecord>,
+        is_finished: bool,
+    ) -> Result<(), RecoveryError> {
+        self.run_exclusively(async |_| Ok(())).await?;
+        let epoch = self.configuration.borrow().as_ref().expect("a lease was open").epoch;
+        let plan_change = async |survivors: &Survivors| {
+            let configuration = &survivors.lease.configuration;
+            if configuration.epoch == epoch {
+                return Ok(Some(Change::ContinueRecovery { loss_record, is_finished }));
+            }
+            match configuration.recovery {
+                None if is_finished && configuration.loss_record == loss_record => Ok(None),
+                _ => self.verify_ownership(survivors).map(|()| None),
+            }
+        };
+        self.propose_changes(plan_change).await
+    }
+
+    /// Returns [`Configuration::salvage_epoch`] as the last step has seen it.
+    pub fn get_salvage_epoch(&self) -> Epoch {
+        self.configuration.borrow().as_ref().map_or(Epoch(0), |it| it.salvage_epoch)
+    }
+
+    fn verify_acceptance(&self, risk: RecoveryRisk) -> Result<(), RecoveryRisk> {
+        self.accepts_risk(&risk).then_some(()).ok_or(risk)
+    }
+
+    fn is_owner(&self, configuration: &Configuration) -> bool {
+        configuration.recovery.is_some_and(|recovery| recovery.owner == self.owner)
+    }
+
+    fn verify_ownership(&self, survivors: &Survivors) -> Result<(), RecoveryError> {
+        if !self.is_owner(&survivors.lease.configuration) {
+            return Err(RecoveryError::Superseded);
+        }
+        survivors.errors.iter().flatten().next().map_or(Ok(()), |error| Err(error.clone().into()))
+    }
+
+    /// Runs ballots, each under a new lease, until `plan_change` returns `None`.
+    async fn propose_changes(
+        &self,
+        plan_change: impl AsyncFn(&Survivors) -> Result<Option<Change>, RecoveryError>,
+    ) -> Result<(), RecoveryError> {
+        let fabric = &self.joiner.fabric;
+        let deadline = fabric.get_time() + STEP_TIMEOUT;
+        let run_ballot = async |survivors: &Survivors| {
+            let Some(change) = plan_change(survivors).await? else { return Ok(()) };
+            let lease = &survivors.lease;
+            lease.configuration.apply(&change)?;
+            if let Some(next) = lease.decide_next(Some(&change)).await? {
+                if lease.list_missing().is_empty() && lease.configuration.recovery.is_none() {
+                    // Sessions are running, and finish their writes first.
+                    lease.report_drained();
+                    lease.install_accepted_change(&self.joiner, Some(next)).await?;
+                } else {
+                    self.joiner.record_installation(next.clone());
+                    lease.raise_epochs(&next).await?;
+                }
+            }
+            Err(JoinError::Reconfiguring.into())
+        };
+        loop {
+            match self.inspect_pool(&run_ballot).await {
+                Err(RecoveryError::Unavailable(JoinError::Reconfiguring))
+                    if fabric.get_time() < deadline =>
+                {
+                    sleep_randomly(fabric, 8 * fabric.get_round_trip()).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn open_lease(&self) -> Result<Survivors, JoinError> {
+        let fabric = &self.joiner.fabric;
+        let deadline = fabric.get_time() + STEP_TIMEOUT;
+        loop {
+            match self.open_lease_once().await {
+                Err(error) if self.joiner.is_retryable(&error) && fabric.get_time() < deadline => {
+                    sleep_randomly(fabric, TICK).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn open_lease_once(&self) -> Result<Survivors, JoinError> {
+        let discovery = self.joiner.discover_pool().await?;
+        let attempt = Attempt::new(&self.joiner, discovery, Mode::Participant);
+        let (lease, errors) = attempt.open_reachable().await?;
+        self.configuration.replace(Some(lease.configuration.clone()));
+        let find_sources = async {
+            if errors.contains(&Some(JoinError::Reconfiguring)) {
+                return Err(JoinError::Reconfiguring);
+            }
+            if errors.iter().all(Option::is_some) {
+                return Err(errors[0].clone().expect("every member has an error"));
+            }
+            let find_copies = async {
+                // The pool seems intact, but the change may be that of an interrupted recovery, which stops it.
+                if lease.list_missing().is_empty()
+                    && !lease.configuration.is_recovering()
+                    && lease.has_accepted_change().await?
+                {
+                    lease.report_drained();
+                    lease.install_accepted_change(&self.joiner, None).await?;
+                    return Err(JoinError::Reconfiguring);
+                }
+                let progress = lease.read_progress(&lease.configuration.transfers).await?;
+                let sources =
+                    lease.configuration.find_sources(&progress, |it| errors[it].is_some());
+                // Only the new backup of a shard knows which groups have taken writes.
+                let is_restorable = |&index: &usize| {
+                    let shard = lease.configuration.shards[index];
+                    sources[index].is_none()
+                        && (!shard.has_backup()
+                            || errors[shard.backup.get_member_index()].is_none())
+                };
+                let lost_shards = (0..sources.len()).filter(is_restorable).collect();
+                Ok((
+                    sources,
+                    FormerCopies::connect(&self.joiner, &lease, &lost_shards).await?,
+                    match errors.iter().flatten().find(|error| !error.is_old_image()) {
+                        Some(error) => lease.check_unverified_images(error).await?,
+                        None => false,
+                    },
+                ))
+            };
+            lease.run_with_heartbeats(find_copies).await?
+        };
+        match find_sources.await {
+            Ok((sources, former_copies, is_unverified)) => {
+                let groups = GroupSources::new();
+                Ok(Survivors { lease, errors, sources, former_copies, groups, is_unverified })
+            }
+            Err(error) => {
+                lease.release().await;
+                Err(error)
+            }
+        }
+    }
+}
+
+impl Survivors {
+    /// Returns the configuration of the lease.
+    pub fn get_configuration(&self) -> &Rc<Configuration> {
+        &self.lease.configuration
+    }
+
+    /// Returns what the pool has lost.
+    pub fn get_damage(&self) -> Damage {
+        let configuration = &self.lease.configuration;
+        let get_address = |member: usize| configuration.members[member].address.clone();
+        let unreachable_former = self.former_copies.unreachable_address.clone();
+        let risk = RecoveryRisk::find_worst(
+            configuration,
+            &self.errors,
+            &self.sources,
+            unreachable_former,
+        );
+        let unverified = RecoveryRisk::find_unverified(configuration, &self.errors);
+        // A risk that `--force` overrides must not hide one that it does not.
+        let risks = risk.into_iter().chain(unverified.filter(|_| self.is_unverified));
+        let risk = risks.min_by_key(|risk| !risk.may_serve_old_data());
+        Damage {
+            missing_servers: self.lease.list_missing().into_iter().map(get_address).collect(),
+            lost_shard_count: self.sources.iter().filter(|it| it.is_none()).count() as u64,
+            risk: risk.filter(|_| !self.lease.fabric.has_bug(SeededBug("recover-despite-risk"))),
+        }
+    }
+
+    /// Returns the leases from which no worker has taken a lock.
+    pub async fn list_unrevoked_leases(&self) -> Result<UnrevokedLeases, JoinError> {
+        self.lease.list_unrevoked_leases().await
+    }
+
+    /// Returns `node_count` images of one group from `first` on, or `None` if the group is lost.
+    pub async fn read_nodes(
+        &self,
+        first: NodeId,
+        node_count: usize,
+    ) -> Result<Option<ReplyData>, JoinError> {
+        let geometry = self.lease.configuration.geometry;
+        let (link, extent) =
+            match (self.sources[geometry.get_shard(first)], self.groups.get(&first.get_table())) {
+                (Some(source), _) => (self.get_link(source), source.extent),
+                (None, Some(GroupSource { link, extent, .. })) => (&**link, *extent),
+                (None, None) => return Ok(None),
+            };
+        let address = geometry.locate_image(extent, first);
+        wait_for_verb(link, link.read(address, node_count * NODE_BYTES)).await.map(Some)
+    }
+
+    /// Returns the allocation table at `table`, or `None` if its group is lost.
+    pub async fn read_table(&self, table: NodeId) -> Result<Option<Table>, JoinError> {
+        match self.groups.get(&table).and_then(|group| group.table.clone()) {
+            Some(entries) => Ok(Some(entries)),
+            None => Ok(self.read_nodes(table, 1).await?.map(|image| Table::decode(&image))),
+        }
+    }
+
+    /// Replaces the whole of `node` with `image` and zeros, on the backup first. Only the owner may
+    /// call this.
+    pub async fn write_node(&self, node: NodeId, image: &[u8]) -> Result<(), JoinError> {
+        let configuration = &self.lease.configuration;
+        let shard = configuration.shards[configuration.geometry.get_shard(node)];
+        let mut bytes = image.to_vec();
+        bytes.resize(NODE_BYTES, 0);
+        for replica in [shard.backup, shard.primary] {
+            let address = configuration.geometry.locate_image(replica.extent, node);
+            let link = self.get_link(replica);
+            wait_for_verb(link, link.write(address, &bytes)).await?;
+        }
+        Ok(())
+    }
+
+    /// Rolls back and unlocks the locked nodes in the group of `table`. A commit that only a backup
+    /// has could otherwise link a node that the owner frees. Only the owner may call this.
+    pub async fn roll_back_group(&self, table: NodeId) -> Result<(), JoinError> {
+        let Configuration { geometry, shards, .. } = &*self.lease.configuration;
+        let primary = shards[geometry.get_shard(table)].primary;
+        let (link, length) = (self.get_link(primary), GROUP_NODES as usize * WORD_BYTES);
+        let locate_lock = |node| geometry.locate_lock(primary.extent, node);
+        let words = wait_for_verb(link, link.read(locate_lock(table), length)).await?;
+        let roll_back = async |index: u32| {
+            let node = NodeId(table.0 + index);
+            let image = self.read_nodes(node, 1).await?.expect("the owner has every shard");
+            self.write_node(node, &image).await?;
+            wait_for_verb(link, link.write_word(locate_lock(node), 0)).await
+        };
+        let locked = (0..GROUP_NODES).filter(|&index| words.get_word(index as usize) != 0);
+        try_join_all(locked.map(roll_back)).await.map(drop)
+    }
+
+    fn with_sources(&self, sources: Vec<Option<Replica>>, groups: GroupSources) -> Self {
+        let (lease, errors) = (self.lease.clone(), self.errors.clone());
+        Self {
+            lease,
+            errors,
+            sources,
+            groups,
+            is_unverified: false,
+            former_copies: FormerCopies::default(),
+        }
+    }
+
+    fn get_link(&self, replica: Replica) -> &Link {
+        self.lease.get_link(replica.get_member_index()).expect("the member has survived")
+    }
+
+    async fn run_and_release<T>(
+        self,
+        work: impl AsyncFnOnce(&Self) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let result = self.lease.run_with_heartbeats(work(&self)).await;
+        self.lease.release().await;
+        result.map_err(JoinError::from)?
+    }
+}

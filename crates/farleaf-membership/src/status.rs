@@ -1,0 +1,271 @@
+//! A read-only summary of a pool.
+
+use std::rc::Rc;
+
+use farleaf_fabric::Fabric;
+use farleaf_layout::{GROUP_NODES, NODE_BYTES};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::attempt::{Attempt, Mode};
+use super::change::Change;
+use super::configuration::{MIN_MEMBERS, Purpose};
+use super::contact::{count_live_leases, list_leases, sleep_randomly};
+use super::error::JoinError;
+use super::heartbeat::TICK;
+use super::joiner::Joiner;
+use super::lease::PartialLease;
+use super::placement::Load;
+use super::usage::count_used_nodes;
+
+/// The number of times that [`get_status`] starts again because the epoch changed.
+const MAX_RESTARTS: u32 = 16;
+
+/// Whether a member answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MemberState {
+    /// It answers in the current epoch.
+    Up,
+    /// It answers much later than the other members.
+    Slow,
+    /// It answers, and its replicas are being moved away.
+    Draining,
+    /// It answers, and has not reached the current epoch.
+    Joining,
+    /// It does not answer.
+    Unreachable,
+    /// Another incarnation answers at its address.
+    Restarted,
+}
+
+/// One member in a [`Status`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// The address in the configuration.
+    pub address: String,
+    /// Whether it answers.
+    pub state: MemberState,
+    /// Node space, including the room reserved for the replicas of a lost server.
+    pub capacity_bytes: u64,
+    /// Size of the allocated nodes in its replicas.
+    pub used_bytes: u64,
+    /// Number of shards whose primary it holds.
+    pub primary_shards: u64,
+    /// Number of shards whose backup it holds.
+    pub backup_shards: u64,
+}
+
+/// The state of a pool. Byte counts are raw: they count both copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The number of the configuration.
+    pub epoch: u64,
+    /// The format level.
+    pub format_level: u32,
+    /// Whether `farleaf upgrade` of this program would raise the format level.
+    pub can_upgrade: bool,
+    /// The member or the leases that do not support the next level, which this program does.
+    pub upgrade_obstacle: Option<String>,
+    /// The members.
+    pub memory_servers: Vec<MemberStatus>,
+    /// Addresses at which a server is admitted again when it answers.
+    pub evicted_servers: Vec<String>,
+    /// The member whose state is [`MemberState::Slow`], if any.
+    pub slow_servers: Vec<String>,
+    /// Live leases, without the one that read this status.
+    pub live_leases: u64,
+    /// Number of shards.
+    pub shards: u64,
+    /// Size of one copy of a shard.
+    pub shard_bytes: u64,
+    /// Shards with fewer than two complete and reachable replicas. A member whose removal has been
+    /// accepted does not count.
+    pub degraded_shards: u64,
+    /// Shards without a complete copy on a member that answers.
+    pub lost_shards: u64,
+    /// Key ranges that answer with an error until `farleaf recover --accept-loss` runs.
+    pub lost_ranges: u64,
+    /// Whether the pool serves nothing until a member returns or `farleaf recover` runs.
+    pub is_stopped: bool,
+    /// Whether the pool serves nothing until a restore from a dump has finished.
+    pub is_restoring: bool,
+    /// Degraded shards for which no member has room. They take no writes until one is added.
+    pub shards_without_backup: u64,
+    /// Shards whose new backup is incomplete.
+    pub copying_shards: u64,
+    /// Shards whose new backup, since the last planned change, is complete.
+    pub copied_shards: u64,
+    /// Shards of which a replica is being moved.
+    pub moving_shards: u64,
+    /// Whether a drain, a rebalancing or another configuration change is unfinished.
+    pub is_reconfiguring: bool,
+    /// Whether the members have room to re-replicate any one of them.
+    pub has_reserve: bool,
+    /// Size of the allocated nodes.
+    pub used_bytes: u64,
+    /// Size of all shards, which is the limit of `used_bytes`.
+    pub capacity_bytes: u64,
+}
+
+impl Status {
+    /// Returns whether the pool serves reads and writes of every key. That is not so while a shard has no
+    /// backup, or a member is missing whose shards have no room on the others.
+    pub fn is_healthy(&self) -> bool {
+        let is_missing = |member: &MemberStatus| {
+            matches!(member.state, MemberState::Unreachable | MemberState::Restarted)
+        };
+        !self.is_stopped
+            && !self.is_restoring
+            && self.lost_ranges == 0
+            && self.shards_without_backup == 0
+            && (self.has_reserve || !self.memory_servers.iter().any(is_missing))
+    }
+}
+
+/// Returns the status of the pool that `addresses` lead to. It works while members are
+/// unreachable, and changes nothing.
+pub async fn get_status(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Status, JoinError> {
+    estimate_status(fabric, addresses, usize::MAX).await
+}
+
+/// As [`get_status`], and reads only about `max_table_count` allocation tables. In a pool with more,
+/// each `used_bytes` is extrapolated from an evenly spread sample.
+pub async fn estimate_status(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    max_table_count: usize,
+) -> Result<Status, JoinError> {
+    let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
+    for _ in 0..MAX_RESTARTS {
+        match read_status_once(&joiner, max_table_count).await {
+            Err(error) if joiner.is_retryable(&error) => {
+                sleep_randomly(fabric, TICK).await;
+            }
+            result => return result,
+        }
+    }
+    read_status_once(&joiner, max_table_count).await
+}
+
+async fn read_status_once(joiner: &Joiner, max_table_count: usize) -> Result<Status, JoinError> {
+    let attempt = Attempt::new(joiner, joiner.discover_pool().await?, Mode::Observer);
+    let (lease, errors) = attempt.open_reachable().await?;
+    if lease.list_links().next().is_none() {
+        return Err(errors[0].clone().expect("a missing member has an error"));
+    }
+    let status = lease.run_with_heartbeats(read_status(&lease, &errors, max_table_count)).await;
+    lease.release().await;
+    status?
+}
+
+async fn read_status(
+    lease: &PartialLease,
+    errors: &[Option<JoinError>],
+    max_table_count: usize,
+) -> Result<Status, JoinError> {
+    let configuration = &lease.configuration;
+    let (shards, transfers) = (&configuration.shards, &configuration.transfers);
+    let (_, link) = lease.list_links().next().expect("the caller checked for an open link");
+    let shard_tables = configuration.geometry.get_shard_nodes() / GROUP_NODES;
+    let stride = (shards.len() * shard_tables as usize).div_ceil(max_table_count).max(1);
+    let slow_member = lease.find_slow_member().await?;
+    let (table, progress, accepted_changes, used_counts) = futures::try_join!(
+        list_leases(link),
+        lease.read_progress(transfers),
+        lease.read_accepted_changes(),
+        try_join_all((0..shards.len()).map(|shard| count_used_nodes(lease, shard, stride))),
+    )?;
+
+    let is_missing = |member: u16| {
+        let is_removed = |change: &Change| change.removes_member(configuration, member.into());
+        errors[usize::from(member)].is_some() || accepted_changes.iter().any(is_removed)
+    };
+    let is_lost = |member: usize| {
+        errors[member].as_ref().is_some_and(|error| *error != JoinError::Reconfiguring)
+    };
+    let mut is_degraded: Vec<_> = (shards.iter())
+        .map(|s| !s.has_backup() || is_missing(s.primary.member) || is_missing(s.backup.member))
+        .collect();
+    let sources = configuration.find_sources(&progress, is_lost);
+    let lost_shards = sources.iter().filter(|source| source.is_none()).count() as u64;
+    let (mut copying_shards, mut copied_shards, mut moving_shards) = (0, 0, 0);
+    for (transfer, progress) in transfers.iter().zip(progress) {
+        match transfer.purpose {
+            Purpose::Replicate if progress.is_complete => copied_shards += 1,
+            Purpose::Replicate => {
+                copying_shards += 1;
+                is_degraded[transfer.shard] = true;
+            }
+            Purpose::Precopy(_) | Purpose::Move(_) => moving_shards += 1,
+            Purpose::Clear | Purpose::Reset => {}
+        }
+    }
+
+    let lost_members: Vec<_> = (0..errors.len()).filter(|&member| is_lost(member)).collect();
+    let can_evict = match lost_members[..] {
+        [] => true,
+        [member] => {
+            let error = errors[member].as_ref().expect("it is lost");
+            errors.len() >= MIN_MEMBERS && !lease.check_unverified_images(error).await?
+        }
+        _ => false,
+    };
+
+    let has_next_level = configuration.level < lease.fabric.get_max_level();
+    let upgrade_obstacle = match has_next_level {
+        true => lease.find_upgrade_obstacle().await?.map(|obstacle| obstacle.to_string()),
+        false => None,
+    };
+
+    let load = Load::new(configuration);
+    let shard_bytes = u64::from(configuration.geometry.get_shard_nodes()) * NODE_BYTES as u64;
+    let describe_member = |index: usize| {
+        let member = &configuration.members[index];
+        let replicas = shards.iter().zip(&used_counts).filter(|(s, _)| s.get_role(index).is_some());
+        MemberStatus {
+            address: member.address.clone(),
+            state: match errors[index] {
+                None if member.is_draining => MemberState::Draining,
+                None if slow_member == Some(index) => MemberState::Slow,
+                None => MemberState::Up,
+                Some(JoinError::Reconfiguring) => MemberState::Joining,
+                Some(JoinError::Restarted { .. }) => MemberState::Restarted,
+                Some(_) => MemberState::Unreachable,
+            },
+            capacity_bytes: u64::from(member.extent_count) * shard_bytes,
+            used_bytes: replicas.map(|(_, count)| count * NODE_BYTES as u64).sum(),
+            primary_shards: load.get_primary_count(index),
+            backup_shards: load.get_replica_count(index) - load.get_primary_count(index),
+        }
+    };
+    Ok(Status {
+        epoch: configuration.epoch.0,
+        format_level: configuration.level.0,
+        can_upgrade: has_next_level && upgrade_obstacle.is_none() && lost_members.is_empty(),
+        upgrade_obstacle,
+        memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
+        evicted_servers: configuration.list_evicted_addresses().cloned().collect(),
+        slow_servers: Vec::from_iter(
+            slow_member.map(|member| configuration.members[member].address.clone()),
+        ),
+        live_leases: count_live_leases(&table).saturating_sub(1) as u64,
+        shards: shards.len() as u64,
+        shard_bytes,
+        degraded_shards: is_degraded.iter().filter(|&&is_degraded| is_degraded).count() as u64,
+        lost_shards,
+        lost_ranges: configuration.loss_record.map_or(0, |record| record.range_count),
+        is_stopped: lost_shards > 0 || !can_evict || configuration.is_recovering(),
+        is_restoring: configuration.restore.phase.get_owner().is_some(),
+        shards_without_backup: shards.iter().filter(|shard| !shard.has_backup()).count() as u64,
+        copying_shards,
+        copied_shards,
+        moving_shards,
+        is_reconfiguring: !accepted_changes.is_empty() || configuration.has_unfinished_plan(),
+        has_reserve: load.has_reserve(),
+        used_bytes: 2
+            * (used_counts.iter().sum::<u64>() * NODE_BYTES as u64)
+                .min(shards.len() as u64 * shard_bytes),
+        capacity_bytes: 2 * shards.len() as u64 * shard_bytes,
+    })
+}

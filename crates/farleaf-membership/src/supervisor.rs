@@ -1,0 +1,135 @@
+//! The membership work of one session.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::rc::Rc;
+
+use farleaf_fabric::LeaseId;
+use farleaf_layout::NodeId;
+use futures::FutureExt;
+use futures::future::select;
+
+use super::avoidance::Avoidance;
+use super::commit_log::CommitLog;
+use super::error::SessionEnd;
+use super::joiner::Joiner;
+use super::lease::Lease;
+use super::upkeep::Upkeep;
+
+/// Keeps a lease alive, and does its share of re-replication and reconfiguration.
+pub struct Supervisor {
+    joiner: Rc<Joiner>,
+    upkeep: Upkeep,
+    commit_log: Rc<CommitLog>,
+    /// The previous lease of this worker, and the nodes of its unacknowledged commits.
+    interrupted_nodes: Option<(LeaseId, BTreeSet<NodeId>)>,
+}
+
+impl Supervisor {
+    /// Creates the supervisor of `lease`, which `joiner` has returned.
+    pub fn new(joiner: Rc<Joiner>, lease: Rc<Lease>) -> Rc<Self> {
+        let commit_log = Rc::new(CommitLog::new(lease.clone()));
+        let previous_log = joiner.commit_log.replace(Some(commit_log.clone()));
+        let interrupted_nodes = previous_log.as_deref().map(CommitLog::list_interrupted_nodes);
+        previous_log.inspect(|log| log.remove_marks_under(&lease));
+        let upkeep = Upkeep::for_session(lease);
+        Rc::new(Self { joiner, upkeep, commit_log, interrupted_nodes })
+    }
+
+    /// Sends heartbeats, copies shards, admits returning servers and starts batches of moves,
+    /// until the session must end. It closes no link.
+    pub async fn run(self: Rc<Self>) -> SessionEnd {
+        let log_upkeep = self.commit_log.remove_marks_periodically().map(|never| match never {});
+        select(pin!(self.upkeep.run(&self.joiner)), pin!(log_upkeep)).await.factor_first().0
+    }
+
+    /// Returns the unacknowledged commits of this session.
+    #[inline]
+    pub fn get_commit_log(&self) -> &CommitLog {
+        &self.commit_log
+    }
+
+    /// Returns whether `id` is the lease of the previous session of this worker.
+    pub fn is_previous_lease(&self, id: LeaseId) -> bool {
+        self.interrupted_nodes.as_ref().is_some_and(|(lease, _)| *lease == id)
+    }
+
+    /// Returns whether the ended lease `id` may have a commit to `node` that its primary has not acknowledged.
+    pub fn may_have_interrupted_commit(&self, node: NodeId, id: LeaseId) -> bool {
+        let interrupted_nodes = self.interrupted_nodes.as_ref();
+        interrupted_nodes.is_none_or(|(lease, nodes)| *lease != id || nodes.contains(&node))
+    }
+
+    /// Returns the slow members that this worker avoids.
+    pub fn get_avoidance(&self) -> Rc<Avoidance> {
+        self.upkeep.avoidance.clone()
+    }
+
+    /// Returns whether the allocation group of `node` is known to be on two replicas.
+    #[inline]
+    pub fn is_writable(&self, node: NodeId) -> bool {
+        self.upkeep.transfers.is_writable(node)
+    }
+
+    /// Queues the copy of the group of `node` ahead of those that only writers wait for.
+    pub fn prioritize_copy(&self, node: NodeId) {
+        self.upkeep.transfers.prioritize_copy(node);
+    }
+
+    /// As [`Supervisor::wait_until_writable`], with a lower priority than the groups that writers wait for.
+    pub async fn wait_for_deferred_copy(&self, node: NodeId) {
+        self.upkeep.transfers.wait_for_deferred_copy(node).await;
+    }
+
+    /// Returns whether a recovery could take the group of `node` from a former member.
+    pub fn has_former_source(&self, node: NodeId) -> bool {
+        self.upkeep.transfers.has_former_source(node)
+    }
+
+    /// Returns whether [`Supervisor::is_writable`] holds for every node.
+    #[inline]
+    pub fn is_fully_writable(&self) -> bool {
+        self.upkeep.transfers.is_fully_writable()
+    }
+
+    /// Returns whether some transfer of the configuration is not known to be complete.
+    #[inline]
+    pub fn is_copying_shards(&self) -> bool {
+        !self.upkeep.transfers.are_complete()
+    }
+
+    /// Has [`Supervisor::run`] copy the group of `node` at once, and waits until it is writable. A
+    /// shard without a backup becomes writable only in a later session.
+    pub async fn wait_until_writable(self: Rc<Self>, node: NodeId) {
+        self.upkeep.transfers.wait_until_writable(node).await;
+    }
+
+    /// Returns whether a write may start. Otherwise the session is about to end, and the outcome of
+    /// the write would probably be unknown.
+    #[inline]
+    pub fn accepts_writes(&self) -> bool {
+        self.upkeep.is_steady() && !self.joiner.has_suspect()
+    }
+
+    /// Returns whether a readmission or a batch of moves may follow this epoch. The caller should then
+    /// use [`Supervisor::report_backlog`].
+    pub fn expects_planned_change(&self) -> bool {
+        self.upkeep.expects_planned_change()
+    }
+
+    /// Asks the other workers to defer such a change for some seconds, or withdraws that request.
+    pub fn report_backlog(&self, has_backlog: bool) {
+        self.upkeep.report_backlog(has_backlog);
+    }
+
+    /// Lets a planned change end the lease. The caller has no write in flight, and starts none.
+    pub fn report_drained(&self) {
+        self.upkeep.report_drained();
+    }
+
+    /// Waits until a next configuration is accepted. The caller then has about 1 s to finish its
+    /// writes and call [`Supervisor::report_drained`].
+    pub async fn wait_for_planned_change(&self) {
+        self.upkeep.wait_for_accepted_change().await;
+    }
+}

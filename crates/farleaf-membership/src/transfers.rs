@@ -1,0 +1,441 @@
+//! Tracks which transfers are complete, and shares the remaining ones among the workers.
+//!
+//! The unit of copying is an allocation group. A writer waits for its own group only, and has it copied
+//! at once. In the background, a worker takes the copy lock of a whole transfer, completes each of its
+//! groups, and sets its marker. That lock only divides the work: each group has its own.
+
+mod batch_size;
+mod preemption;
+mod speed;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
+use farleaf_layout::{GROUP_NODES, NodeId};
+use futures::future::{select_all, try_join_all, try_join3};
+use futures::{StreamExt, TryStreamExt, stream};
+
+pub(super) use self::batch_size::choose_move_count;
+use self::preemption::preempt_slow_movers;
+use super::configuration::{Purpose, Role, Transfer};
+use super::copy::{
+    GroupCopy, GroupState, list_incomplete_groups, remove_commit_marks, roll_back_locked_nodes,
+};
+use super::error::JoinError;
+use super::lease::{Lease, PartialLease};
+use super::lease_tables::LeaseTables;
+use super::metadata::{TRANSFER_ENTRY_BYTES, locate_copy_lock, locate_marker, wait_for_verb};
+
+/// The number of groups that one worker copies at a time for its waiting writers. Its reads queue
+/// behind them.
+const URGENT_COPY_COUNT: usize = 2;
+/// The state of this many of the groups that writers wait for is read at a time.
+const MAX_WATCHED_GROUPS: usize = 256;
+/// A group that another worker copies is read at intervals of this time and two round trips.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The number of groups of one transfer that are in flight at most.
+const GROUP_CONCURRENCY: usize = 4;
+/// The background copies one group per member in this time. That reads and writes at most 131 MB/s on
+/// each link, and less by the share of unused nodes (journal/group-copies.md).
+const GROUP_INTERVAL: Duration = Duration::from_millis(16);
+/// The interval is shorter if all transfers would otherwise take longer than this.
+const MAX_COPY_DURATION: Duration = Duration::from_secs(30);
+/// Precopies share one target or one source, so the pool runs only this many.
+const PRECOPY_COUNT: usize = 4;
+/// The pool runs this many moves, and as many more as it completes in [`MOVE_WINDOW`] and [`MOVE_ROUND_TRIPS`].
+const MIN_MOVE_COUNT: usize = 2;
+const MOVE_WINDOW: Duration = Duration::from_millis(100);
+const MOVE_ROUND_TRIPS: u32 = 16;
+
+/// The marker and the copy lock of a transfer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub(super) is_complete: bool,
+    pub(super) lock_holder: Option<LeaseId>,
+}
+
+impl PartialLease {
+    /// Returns the progress of each of `transfers`, with one `READ` per member. A transfer to a
+    /// missing member counts as incomplete.
+    pub(super) async fn read_progress(
+        &self,
+        transfers: &[Transfer],
+    ) -> Result<Vec<Progress>, JoinError> {
+        let mut ranges = BTreeMap::new();
+        for Transfer { target, .. } in transfers {
+            let range = ranges.entry(target.member).or_insert((target.extent, target.extent));
+            *range = (range.0.min(target.extent), range.1.max(target.extent));
+        }
+        let reads = ranges.into_iter().filter_map(|(member, (first, last))| {
+            let link = self.get_link(member.into())?;
+            let length = (last - first + 1) as usize * TRANSFER_ENTRY_BYTES;
+            let words = wait_for_verb(link, link.read(locate_marker(first), length));
+            Some(async move { Ok::<_, JoinError>((member, (first, words.await?))) })
+        });
+        let tables: BTreeMap<_, _> = try_join_all(reads).await?.into_iter().collect();
+        let decode = |transfer: &Transfer| {
+            let (first, words) = tables.get(&transfer.target.member)?;
+            let index =
+                (transfer.target.extent - first) as usize * TRANSFER_ENTRY_BYTES / WORD_BYTES;
+            Some(Progress {
+                is_complete: words.get_word(index) == transfer.get_marker(),
+                lock_holder: Some(LeaseId(words.get_word(index + 1))).filter(|id| id.0 != 0),
+            })
+        };
+        Ok(transfers.iter().map(|transfer| decode(transfer).unwrap_or_default()).collect())
+    }
+}
+
+/// One session's view of the transfers of its configuration, which it identifies by index.
+pub(super) struct Transfers {
+    lease: Rc<Lease>,
+    pub(super) lease_tables: LeaseTables,
+    /// By shard: whether all of its groups are writable.
+    is_writable: Vec<Cell<bool>>,
+    unwritable_count: Cell<usize>,
+    /// By shard: whether it has a former replica, so that its [marks](farleaf_layout::lock_word::is_commit_mark) count.
+    has_former_replica: Vec<bool>,
+    /// The transfer that fills a replica of each shard.
+    by_shard: BTreeMap<usize, usize>,
+    incomplete: RefCell<BTreeSet<usize>>,
+    /// The groups that local writers have waited for, by table, and whether each is copied.
+    requested_groups: RefCell<BTreeMap<NodeId, bool>>,
+    /// Those that are not known to be copied, in order of request.
+    urgent: RefCell<Vec<NodeId>>,
+    /// The groups that the recovery of a lease waits for. They are copied after the urgent ones.
+    deferred: RefCell<BTreeSet<NodeId>>,
+    /// The urgent and deferred groups that had no copier at the last look.
+    unclaimed: RefCell<VecDeque<NodeId>>,
+    work_added: Notify,
+    started_at: Timestamp,
+    pub(super) completed: Notify,
+}
+
+impl Transfers {
+    pub(super) fn new(lease: Rc<Lease>) -> Self {
+        let (shards, transfers) = (&lease.configuration.shards, &lease.configuration.transfers);
+        let by_shard: BTreeMap<_, _> =
+            transfers.iter().enumerate().map(|(index, transfer)| (transfer.shard, index)).collect();
+        let is_writable =
+            |shard: usize| shards[shard].has_backup() && !by_shard.contains_key(&shard);
+        let mut has_former_replica = vec![false; shards.len()];
+        for replica in lease.configuration.former_members.iter().flat_map(|it| &it.replicas) {
+            has_former_replica[replica.shard] = true;
+        }
+        Self {
+            has_former_replica,
+            lease_tables: LeaseTables::new(lease.clone()),
+            is_writable: (0..shards.len()).map(is_writable).map(Cell::new).collect(),
+            unwritable_count: Cell::new((0..shards.len()).filter(|&it| !is_writable(it)).count()),
+            by_shard,
+            incomplete: RefCell::new((0..transfers.len()).collect()),
+            requested_groups: RefCell::default(),
+            urgent: RefCell::default(),
+            deferred: RefCell::default(),
+            unclaimed: RefCell::default(),
+            work_added: Notify::default(),
+            started_at: lease.fabric.get_time(),
+            completed: Notify::default(),
+            lease,
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_writable(&self, node: NodeId) -> bool {
+        // No write follows a stale pointer into a removed shard, so none has to wait.
+        self.is_writable
+            .get(self.lease.configuration.geometry.get_shard(node))
+            .is_none_or(Cell::get)
+            || self.requested_groups.borrow().get(&node.get_table()) == Some(&true)
+    }
+
+    pub(super) fn has_former_source(&self, node: NodeId) -> bool {
+        self.has_former_replica.get(self.lease.configuration.geometry.get_shard(node))
+            == Some(&true)
+            && !self.is_writable(node)
+    }
+
+    #[inline]
+    pub(super) fn is_fully_writable(&self) -> bool {
+        self.unwritable_count.get() == 0
+    }
+
+    pub(super) fn are_complete(&self) -> bool {
+        self.incomplete.borrow().is_empty()
+    }
+
+    /// Returns whether a planned change may be proposed. It cancels the precopies, or keeps them.
+    pub(super) fn has_only_precopies_left(&self) -> bool {
+        self.incomplete.borrow().iter().all(|&index| self.get_transfer(index).is_precopy())
+    }
+
+    /// Only queues the group, so that dropping the future never abandons a copy lock.
+    pub(super) async fn wait_until_writable(&self, node: NodeId) {
+        let table = node.get_table();
+        if self.can_request_group(table)
+            && self.requested_groups.borrow_mut().insert(table, false).is_none()
+        {
+            self.urgent.borrow_mut().push(table);
+            self.work_added.notify_all();
+        }
+        self.completed.wait_until(|| self.is_writable(node)).await;
+    }
+
+    /// As [`Self::wait_until_writable`], but queues the group behind those of all writers, including later ones.
+    pub(super) async fn wait_for_deferred_copy(&self, node: NodeId) {
+        let table = node.get_table();
+        if self.can_request_group(table) && self.deferred.borrow_mut().insert(table) {
+            self.work_added.notify_all();
+        }
+        self.completed.wait_until(|| self.is_writable(node)).await;
+    }
+
+    fn can_request_group(&self, table: NodeId) -> bool {
+        self.find_transfer(table)
+            .is_some_and(|it| it.purpose == Purpose::Replicate || it.is_precopy())
+            && !self.is_writable(table)
+    }
+
+    /// Queues the group of `node`, which has a mark, ahead of those that only writers wait for.
+    pub(super) fn prioritize_copy(&self, node: NodeId) {
+        let table = node.get_table();
+        self.requested_groups.borrow_mut().entry(table).or_insert(false);
+        let mut urgent = self.urgent.borrow_mut();
+        urgent.retain(|&other| other != table);
+        urgent.insert(0, table);
+        self.work_added.notify_all();
+    }
+
+    fn get_transfer(&self, index: usize) -> &Transfer {
+        &self.lease.configuration.transfers[index]
+    }
+
+    fn find_transfer(&self, node: NodeId) -> Option<&Transfer> {
+        let shard = self.lease.configuration.geometry.get_shard(node);
+        self.by_shard.get(&shard).map(|&index| self.get_transfer(index))
+    }
+
+    /// A shard that writers wait for has one transfer. A staged shard has two.
+    fn get_urgent_group(&self, table: NodeId) -> GroupCopy<'_> {
+        self.get_group(self.find_transfer(table).expect("the shard has a transfer"), table)
+    }
+
+    fn get_group<'a>(&'a self, transfer: &'a Transfer, table: NodeId) -> GroupCopy<'a> {
+        GroupCopy { lease: &self.lease, lease_tables: &self.lease_tables, transfer, table }
+    }
+
+    fn mark_complete(&self, index: usize) {
+        self.incomplete.borrow_mut().remove(&index);
+        let transfer = self.get_transfer(index);
+        if transfer.purpose == Purpose::Replicate && !self.is_writable[transfer.shard].replace(true)
+        {
+            self.unwritable_count.update(|count| count - 1);
+        }
+        self.completed.notify_all();
+    }
+
+    /// Copies the groups that local writers wait for, and frees the moves that they wait for from slow copiers.
+    pub(super) async fn run_urgent_copies(&self) -> Result<Infallible, JoinError> {
+        let copiers = (0..URGENT_COPY_COUNT).map(|_| Box::pin(self.run_urgent_copier()));
+        let copy = async { select_all(copiers).await.0 };
+        let preemption = preempt_slow_movers(&self.lease, &self.lease_tables);
+        let work = try_join3(self.watch_urgent_groups(), copy, preemption);
+        Ok(farleaf_fabric::Purpose::Copy.instrument(work).await?.0)
+    }
+
+    /// This is separate from the copiers, so that a writer continues as soon as any worker has copied
+    /// its group.
+    async fn watch_urgent_groups(&self) -> Result<Infallible, JoinError> {
+        let fabric = &self.lease.fabric;
+        loop {
+            self.urgent.borrow_mut().retain(|&table| !self.is_writable(table));
+            self.deferred.borrow_mut().retain(|&table| {
+                !self.is_writable(table) && !self.requested_groups.borrow().contains_key(&table)
+            });
+            let has_work =
+                || !self.urgent.borrow().is_empty() || !self.deferred.borrow().is_empty();
+            self.work_added.wait_until(has_work).await;
+            let tables: Vec<_> = (self.urgent.borrow().iter())
+                .chain(self.deferred.borrow().iter())
+                .copied()
+                .take(MAX_WATCHED_GROUPS)
+                .collect();
+            let request =
+                async |table: &NodeId| self.get_urgent_group(*table).request_writes().await;
+            let states = try_join_all(tables.iter().map(request)).await?;
+            self.unclaimed.borrow_mut().clear();
+            for (table, state) in tables.into_iter().zip(states) {
+                match state {
+                    GroupState::Complete => self.mark_group_copied(table),
+                    GroupState::Unlocked => self.unclaimed.borrow_mut().push_back(table),
+                    GroupState::Locked => {}
+                }
+            }
+            self.work_added.notify_all();
+            fabric.sleep(POLL_INTERVAL + fabric.get_round_trip()).await;
+        }
+    }
+
+    async fn run_urgent_copier(&self) -> Result<Infallible, JoinError> {
+        loop {
+            self.work_added.wait_until(|| !self.unclaimed.borrow().is_empty()).await;
+            let table = self.unclaimed.borrow_mut().pop_front().expect("the queue is not empty");
+            if !self.is_writable(table) && self.get_urgent_group(table).complete_group().await? {
+                self.lease.fabric.count_event("group_copied_for_writer");
+                self.mark_group_copied(table);
+            }
+        }
+    }
+
+    fn mark_group_copied(&self, table: NodeId) {
+        self.requested_groups.borrow_mut().insert(table, true);
+        self.completed.notify_all();
+    }
+
+    /// Learns which transfers are complete. Of the others, it returns those whose copy lock no live
+    /// lease has, each with its lock word, and the number of the rest.
+    async fn update_progress(&self) -> Result<(Vec<(usize, u64)>, usize), JoinError> {
+        let indexes: Vec<_> = self.incomplete.borrow().iter().copied().collect();
+        let transfers: Vec<_> = indexes.iter().map(|&index| *self.get_transfer(index)).collect();
+        let progress = self.lease.to_partial().read_progress(&transfers).await?;
+        let (mut unlocked, mut locked_count) = (Vec::new(), 0);
+        for (index, progress) in indexes.into_iter().zip(progress) {
+            match progress.lock_holder {
+                _ if progress.is_complete => self.mark_complete(index),
+                Some(holder) if self.lease_tables.check_live(holder).await? => locked_count += 1,
+                holder => unlocked.push((index, holder.map_or(0, |lease| lease.0))),
+            }
+        }
+        Ok((unlocked, locked_count))
+    }
+
+    /// Learns which transfers are complete, and runs one more unless the pool runs enough of them.
+    /// Returns whether it completed one.
+    ///
+    /// Copiers that overload a link lose their leases, and with them their groups in flight. So a worker that
+    /// `has_rejoined` this epoch starts a precopy or a move only if none runs.
+    pub(super) async fn run_background_step(&self, has_rejoined: bool) -> Result<bool, JoinError> {
+        let read_at = self.lease.fabric.get_time();
+        let (mut unlocked, locked_count) = self.update_progress().await?;
+        let move_limit = self.get_move_limit(self.lease.fabric.get_time() - read_at);
+        let (member_count, live_count) =
+            (self.lease.links.len(), self.lease_tables.count_live().await?);
+        // All workers choose among the same transfers, so the limit also holds if they choose at the same time.
+        let mut candidate_count = locked_count;
+        unlocked.retain(|&(index, _)| {
+            let limit = match self.get_transfer(index).purpose {
+                Purpose::Precopy(_) | Purpose::Move(_) if has_rejoined => 1,
+                Purpose::Precopy(_) => PRECOPY_COUNT,
+                Purpose::Move(_) => move_limit,
+                _ => return true,
+            };
+            candidate_count += 1;
+            candidate_count <= limit
+        });
+        if unlocked.is_empty() {
+            return Ok(false);
+        }
+        let (index, lock_word) = unlocked[self.lease.fabric.choose_index(unlocked.len())];
+        let interval = match self.get_transfer(index).purpose {
+            // A batch of moves stops all writes until all of it is complete.
+            Purpose::Move(_) => Duration::ZERO,
+            Purpose::Precopy(_) => {
+                GROUP_INTERVAL / PRECOPY_COUNT as u32 * live_count.min(PRECOPY_COUNT) as u32
+            }
+            _ if locked_count >= member_count => return Ok(false),
+            _ => self.get_pool_interval() * live_count.min(member_count) as u32,
+        };
+        self.run_transfer(index, lock_word, interval).await
+    }
+
+    /// Returns how many moves may run at once. On a slow link, more would only delay each other's frames until
+    /// their copiers take the server for silent. `read_time` bounds the round trip, whose average copies inflate.
+    fn get_move_limit(&self, read_time: Duration) -> usize {
+        let (fabric, incomplete) = (&self.lease.fabric, self.incomplete.borrow());
+        let window = MOVE_WINDOW + MOVE_ROUND_TRIPS * fabric.get_round_trip().min(read_time);
+        let indexes = 0..self.lease.configuration.transfers.len();
+        let is_moved = |index: &usize| {
+            matches!(self.get_transfer(*index).purpose, Purpose::Move(_))
+                && !incomplete.contains(index)
+        };
+        let total_time = window * indexes.filter(is_moved).count() as u32;
+        MIN_MOVE_COUNT.saturating_add(
+            total_time.div_duration_f64(fabric.get_time() - self.started_at) as usize,
+        )
+    }
+
+    /// Returns the time between two groups of all background copiers together.
+    fn get_pool_interval(&self) -> Duration {
+        let (configuration, member_count) = (&self.lease.configuration, self.lease.links.len());
+        let groups_per_shard = configuration.geometry.get_shard_nodes() / GROUP_NODES;
+        let group_count = configuration.transfers.len() as u32 * groups_per_shard;
+        (GROUP_INTERVAL / member_count as u32).min(MAX_COPY_DURATION / group_count)
+    }
+
+    /// Completes every transfer, while no session needs the links.
+    pub(super) async fn complete_all(&self) -> Result<(), JoinError> {
+        while !self.are_complete() {
+            let unlocked = stream::iter(self.update_progress().await?.0).map(Ok);
+            let run_transfer = async |(index, lock_word)| {
+                self.run_transfer(index, lock_word, Duration::ZERO).await.map(drop)
+            };
+            unlocked.try_for_each_concurrent(self.lease.links.len(), run_transfer).await?;
+        }
+        Ok(())
+    }
+
+    /// Completes a transfer at one group per `interval`, unless its copy lock has changed from
+    /// `lock_word`.
+    async fn run_transfer(
+        &self,
+        index: usize,
+        lock_word: u64,
+        interval: Duration,
+    ) -> Result<bool, JoinError> {
+        let (lease, transfer) = (&self.lease, self.get_transfer(index));
+        let (link, extent) =
+            (&lease.links[transfer.target.get_member_index()], transfer.target.extent);
+        let swap = link.compare_and_swap(locate_copy_lock(extent), lock_word, lease.id.0);
+        let tables = list_incomplete_groups(lease, transfer).await?;
+        if wait_for_verb(link, swap).await?.get_word(0) != lock_word {
+            return Ok(false);
+        }
+        let fabric = &lease.fabric;
+        if transfer.purpose == Purpose::Move(Role::Primary)
+            && !fabric.has_bug(SeededBug("move-without-rollback"))
+        {
+            roll_back_locked_nodes(lease, transfer.shard).await?;
+        }
+        let wait_for_interval = async |table| {
+            fabric.sleep(interval).await;
+            Ok(table)
+        };
+        let complete_group = async |table| {
+            while !self.get_group(transfer, table).complete_group().await? {
+                fabric.sleep(POLL_INTERVAL + fabric.get_round_trip()).await;
+            }
+            Ok::<_, JoinError>(())
+        };
+        let tables = stream::iter(tables).then(wait_for_interval);
+        let copy = tables.try_for_each_concurrent(GROUP_CONCURRENCY, complete_group);
+        farleaf_fabric::Purpose::Copy.instrument(copy).await?;
+        if transfer.purpose == Purpose::Replicate {
+            remove_commit_marks(lease, transfer.shard).await?;
+        }
+        link.write_word(locate_marker(extent), transfer.get_marker());
+        wait_for_verb(link, link.compare_and_swap(locate_copy_lock(extent), lease.id.0, 0)).await?;
+        fabric.count_event(match transfer.purpose {
+            Purpose::Replicate => "shard_replicated",
+            Purpose::Precopy(_) => "shard_precopied",
+            Purpose::Move(_) => "shard_moved",
+            Purpose::Clear | Purpose::Reset => "shard_cleared",
+        });
+        self.mark_complete(index);
+        Ok(true)
+    }
+}
