@@ -1,10 +1,15 @@
-# Open: a scan behind rolling deletes outlasts its timeout by 274 ms
+# A scan behind rolling deletes outlasted its deadline
 
 **Found by** the test suite, after the changes to [late writes](late-commits.md) and [splits](slow-link-splits.md).
 
-**How it shows.** The timeout of an empty page [restarts](bug-scan-behind-rolling-deletes.md) until the scan passes a key that it has seen ahead. The test allows 250 ms for that, since 100 seeds
-once needed at most 175 ms. Of its 12 seeds, 11 now need 9 to 164 ms, and one needs 274 ms. Every scan ends with a timeout, and none with a wrong answer.
+**How it showed.** The timeout of an empty page [restarts](bug-scan-behind-rolling-deletes.md) until the scan passes a key that it has seen ahead. The test allows 250 ms for that, and one of its 12 seeds needed 274 ms.
+Every scan ended with a timeout, and none with a wrong answer.
 
-**Cause.** It is not traced. The seed passes without the change that makes a sole writer release its leaves early, but a scan then overtakes the deletes in only 5 of 16 seeds.
+**Cause.** A page that has passed that key has half a timeout from its last restart. The page checked this deadline itself, and only when it had advanced by a block. In the failing seed the deadline was at 679 ms, and the
+page advanced at 665 ms and then not for over 100 ms. A page that never advanced again would have had a whole timeout.
 
-**Test.** `the_timeout_of_such_a_scan_always_stops_restarting_in_time`, which is expected to fail. The other 11 seeds keep the bound.
+**Wrong guess.** The seed passed without the change that makes a sole writer release its leaves early, so that change was the suspect. The defect was older.
+
+**Fix.** The page stores the deadline in the table of pending requests, whose periodic check enforces it. Over 60 seeds, the scans now outlast their timeout by 3 to 223 ms.
+
+**Test.** `a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout`, with all 12 seeds.

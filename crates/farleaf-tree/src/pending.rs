@@ -397,8 +397,13 @@ impl PendingTable {
 
     /// As [`PendingTable::record_progress`], before a deliberate `wait` that does not count.
     pub(crate) fn restart_timeout_after(&self, id: RequestId, wait: Duration) {
+        self.set_timeout_start(id, self.fabric.get_time() + wait);
+    }
+
+    /// Lets a request of several steps time out one timeout after `started_at`.
+    pub(crate) fn set_timeout_start(&self, id: RequestId, started_at: Timestamp) {
         if let Some(pending) = self.state.borrow_mut().find_mut(id) {
-            pending.started_at = self.fabric.get_time() + wait;
+            pending.started_at = started_at;
         }
     }
 

@@ -10,11 +10,9 @@ use crate::support::{create_key, create_options, execute_all};
 
 const STEP: Duration = Duration::from_millis(5);
 const TIMEOUT: Duration = Duration::from_millis(500);
-/// The timeout of an empty page restarts until it passes a key that it has seen ahead. Over 100 seeds, that added
-/// up to 175 ms.
+/// The timeout of an empty page restarts until it passes a key that it has seen ahead. Over 60 seeds, that added
+/// up to 223 ms.
 const MAX_RESTART_TIME: Duration = Duration::from_millis(250);
-/// The restarts of this seed exceed `MAX_RESTART_TIME`.
-const LONG_RESTART_SEED: u64 = 6;
 const QUEUE_LENGTH: u64 = 2000;
 const MAX_INDEX: u64 = 900_000;
 const VALUE: [u8; 1000] = [7; 1000];
@@ -96,23 +94,14 @@ fn a_scan_that_cannot_overtake_them_ends_at_the_timeout_of_a_server() {
     queue.cluster.finish();
 }
 
-fn check_library_timeout(seed: u64) {
-    let mut queue = Queue::start(seed);
-    let completion = queue.scan_oldest(STEP, 100, MAX_RESTART_TIME + TIMEOUT);
-    assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)), "seed {seed}");
-    queue.cluster.finish();
-}
-
 #[test]
 fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
-    (0..12).filter(|&seed| seed != LONG_RESTART_SEED).for_each(check_library_timeout);
-}
-
-/// A known issue: journal/bug-scan-restart-exceeds-bound.md.
-#[test]
-#[should_panic(expected = "the scan is pending after 750ms")]
-fn the_timeout_of_such_a_scan_always_stops_restarting_in_time() {
-    check_library_timeout(LONG_RESTART_SEED);
+    for seed in 0..12 {
+        let mut queue = Queue::start(seed);
+        let completion = queue.scan_oldest(STEP, 100, MAX_RESTART_TIME + TIMEOUT);
+        assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)), "seed {seed}");
+        queue.cluster.finish();
+    }
 }
 
 /// The search for the end of the empty leaves must not stop at the keys behind the queue, which stay.

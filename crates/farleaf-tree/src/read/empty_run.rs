@@ -6,7 +6,6 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 
@@ -14,7 +13,7 @@ use super::page::Page;
 use crate::format::node::{Node, ROOT};
 use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Cause, Span};
+use crate::request::{Bytes, Span};
 use crate::routes::Routes;
 
 /// An empty page restarts its timeout this often per timeout.
@@ -29,7 +28,7 @@ pub(super) struct EmptyRun {
 }
 
 impl EmptyRun {
-    /// Records that `page` has advanced, `elapsed` after its start. Restarts the timeout of request `id`, unless
+    /// Records that `page`, which began at `started_at`, has advanced. Restarts the timeout of request `id`, unless
     /// `page` has passed a key that was deleted while it ran.
     #[cold]
     pub(super) fn record_progress(
@@ -37,21 +36,18 @@ impl EmptyRun {
         routes: &Rc<Routes>,
         id: RequestId,
         page: &Page,
-        elapsed: Duration,
+        started_at: Timestamp,
     ) {
         let (now, timeout) = (routes.fabric.get_time(), routes.worker.options.timeout);
-        if now < self.restarted_at + timeout / RESTARTS_PER_TIMEOUT {
-            return;
-        }
         let (mut span, is_reverse) = (page.span.clone(), page.is_reverse);
         match self.end_key.borrow().clone() {
             Some(key) if !Probe::at(&key).is_within(&span.low, &span.high) => {
-                // The next key is usually near. Deletes that stay ahead for this long are not being overtaken.
-                if elapsed >= timeout && now >= self.restarted_at + timeout / 2 {
-                    routes.worker.pending.fail(id, Cause::Timeout);
-                }
-                return;
+                // The next key is usually near. Deletes that stay ahead for half a timeout are not being
+                // overtaken. The table enforces that deadline, since the page may not advance again.
+                let extension = (self.restarted_at - started_at).saturating_sub(timeout / 2);
+                return routes.worker.pending.set_timeout_start(id, started_at + extension);
             }
+            _ if now < self.restarted_at + timeout / RESTARTS_PER_TIMEOUT => return,
             Some(key) if is_reverse => span.low = key,
             Some(key) => span.high = key,
             None => {}

@@ -132,7 +132,7 @@ impl Scan {
                 // A server must reply in time.
                 if outcome_timeout.is_none_or(|it| elapsed <= it) {
                     let empty_run = self.empty_run.get_or_insert_default();
-                    empty_run.record_progress(&locator.routes, self.id, page, elapsed);
+                    empty_run.record_progress(&locator.routes, self.id, page, self.started_at);
                 }
                 return (!locator.worker.pending.is_pending(self.id)).then_some(Step::Finish);
             } else if elapsed < timeout / PAGES_PER_TIMEOUT {
