@@ -55,9 +55,7 @@ which it resumed, and workers record durable positions on other members.
 | Every reply has the position of the last change of a node, and each worker records when that moves | Chosen. All workers converge on one value, and an idle pool writes nothing. |
 | The same, and also when a lease is released | Added, because a client that exits within a tick had recorded nothing. The test read the old value without it. |
 
-The last tick cannot be closed this way. The acknowledgement follows the sync of the primary, and a record of that position would be a third sync of every commit.
-A comparison with the replica partner does not close it either. A backup that is ahead of its primary is also the normal state of an interrupted commit, nodes have no version
-that says which replica is newer, and a short log loses the lock word that would name the node. What remains is in `docs/guarantees.md`. It takes a disk that drops synced data.
+That left the last tick open, and this page claimed that closing it needs a third sync of every commit. It does not: [lost log suffixes](lost-log-suffixes.md) replaced the periodic records.
 
 ## What the simulator taught
 

@@ -14,7 +14,7 @@ const KNOWN_CYCLIC_MODULES: &[(&str, &str)] = &[
     (
         "farleaf-membership",
         "admin admission attempt avoidance change commit_log configuration contact copy error \
-         format heartbeat identity joiner lease lease_tables log_positions metadata placement \
+         format heartbeat identity joiner lease lease_tables metadata placement \
          pool_identity readiness report restore_state risk slots slowness starts suspicion \
          transfers upkeep veto",
     ),

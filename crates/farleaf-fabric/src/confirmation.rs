@@ -3,13 +3,15 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
+use crate::control::{LogPosition, StartId};
 use crate::wire::LogTrailer;
 
 /// The replies that wait for the log, each as a `T`. They complete in order.
 pub(crate) struct Confirmations<T> {
     /// With the position that each requires.
     provisional_replies: RefCell<VecDeque<(u64, T)>>,
-    data_position: Cell<u64>,
+    /// The start of the server, and the position that the latest reply requires.
+    required_position: Cell<Option<LogPosition>>,
     durable_position: Cell<u64>,
 }
 
@@ -17,13 +19,14 @@ impl<T> Confirmations<T> {
     pub(crate) fn new() -> Self {
         Self {
             provisional_replies: RefCell::default(),
-            data_position: Cell::new(0),
+            required_position: Cell::new(None),
             durable_position: Cell::new(0),
         }
     }
 
     pub(crate) fn push_reply(&self, trailer: LogTrailer, reply: T) {
-        self.data_position.set(trailer.data_position);
+        let LogTrailer { start, required_position: position, .. } = trailer;
+        self.required_position.set(Some(LogPosition { start, position }));
         self.raise_durable_position(trailer.durable_position);
         self.provisional_replies.borrow_mut().push_back((trailer.required_position, reply));
     }
@@ -53,7 +56,15 @@ impl<T> Confirmations<T> {
         self.durable_position.get()
     }
 
-    pub(crate) fn get_data_position(&self) -> u64 {
-        self.data_position.get().min(self.durable_position.get())
+    /// Returns the running start of the server, if that has a log and has replied.
+    pub(crate) fn get_start(&self) -> Option<StartId> {
+        self.required_position.get().map(|it| it.start)
+    }
+
+    /// Returns a durable position that covers every result that the link may hand out. It does not follow
+    /// the rest of the log, since reporting it to other servers would then keep their logs and this one growing.
+    pub(crate) fn get_observed_position(&self) -> Option<LogPosition> {
+        let LogPosition { start, position } = self.required_position.get()?;
+        Some(LogPosition { start, position: position.min(self.durable_position.get()) })
     }
 }

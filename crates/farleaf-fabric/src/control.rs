@@ -10,7 +10,7 @@ use crate::FormatLevel;
 pub struct Incarnation(pub u64);
 
 /// The random identity of one start of a memory server, empty or from an image.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StartId(pub u64);
 
 /// One start of a memory server, in the list of those from which its contents descend.
@@ -19,6 +19,15 @@ pub struct Start {
     /// Its identity.
     pub id: StartId,
     /// The log position up to which it has the changes of the previous start. It is 0 without a log.
+    pub position: u64,
+}
+
+/// The statement that one start of a server has confirmed its redo log up to a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The start.
+    pub start: StartId,
+    /// The position.
     pub position: u64,
 }
 
@@ -66,6 +75,8 @@ pub enum Call {
     /// Makes the connection's lease keep its slot after it has ended, until `Release`. Answers
     /// [`Answer::Done`]. It is refused if the lease has ended, and changes no table version.
     Retain,
+    /// Answers [`Answer::LogPositions`].
+    ListLogPositions,
 }
 
 /// The reply to a [`Call`].
@@ -80,6 +91,8 @@ pub enum Answer {
     Leases(LeaseTable),
     Done,
     Refused(Refusal),
+    /// The highest position of each start that requests have reported. A server without a log keeps none.
+    LogPositions(Vec<LogPosition>),
 }
 
 /// Why a [`Call`] was refused.

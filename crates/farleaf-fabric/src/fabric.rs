@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 
+use crate::control::{LogPosition, StartId};
 use crate::estimator::{LinkEstimator, LinkStatistics};
 use crate::level::FormatLevel;
 use crate::link::{Link, LinkShared};
@@ -137,6 +138,17 @@ impl Fabric {
         let link = Rc::new(Link::new(address, self.shared.clone(), estimator));
         self.new_links.borrow_mut().push(link.clone());
         link
+    }
+
+    /// Returns the highest position of the log of `start` that is known to have been confirmed, or 0. It covers
+    /// every result that a link has handed out.
+    pub fn get_log_position(&self, start: StartId) -> u64 {
+        self.shared.log_positions.get_position(start)
+    }
+
+    /// Adds a confirmed `position` that another server has reported. The next frame of each link passes it on.
+    pub fn raise_log_position(&self, position: LogPosition) {
+        self.shared.log_positions.raise_position(position);
     }
 
     /// Makes the links that are created from now on keep only as many bytes in flight as pass promptly.

@@ -4,9 +4,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Waker};
 
-use farleaf_fabric::control::{Answer, Call};
-use farleaf_fabric::wire::{LogTrailer, ReplyHeader, ReplyStatus, encode_notice};
-use farleaf_fabric::{Address, Fabric, Link, LinkError, Region, Ticket};
+use farleaf_fabric::control::{Answer, Call, LogPosition};
+use farleaf_fabric::wire::{
+    LogTrailer, MAX_LOG_POSITIONS, ReplyHeader, ReplyStatus, RequestHeader, decode_log_positions,
+    encode_notice,
+};
+use farleaf_fabric::{Address, Fabric, Link, LinkError, Region, StartId, Ticket};
 use futures::FutureExt;
 
 const ADDRESS: Address = Address { region: Region::Data, offset: 0 };
@@ -18,7 +21,7 @@ fn create_link() -> Rc<Link> {
 /// Answers the next frame. `positions` are the required one and the durable one.
 fn answer_frame(link: &Link, results: &[u8], unsynced: Option<Range<usize>>, positions: [u64; 2]) {
     let ([required_position, durable_position], mut body) = (positions, results.to_vec());
-    LogTrailer { required_position, durable_position, data_position: 0 }
+    LogTrailer { required_position, durable_position, start: StartId(1) }
         .encode(unsynced.into_iter(), &mut body);
     let header = ReplyHeader {
         body_length: body.len(),
@@ -100,4 +103,35 @@ fn the_unsynced_ranges_of_a_fragment_follow_the_results_of_earlier_fragments() {
     }
     assert!(fragment_count > 1);
     assert_eq!(reads.iter().map(has_unordered_data).collect::<Vec<_>>(), expected);
+}
+
+/// Sends an empty frame, and returns its log positions.
+fn send_positions(link: &Link) -> Vec<(u64, u64)> {
+    link.ping();
+    let request = link.take_request().unwrap();
+    let (header, rest) = request.split_first_chunk().unwrap();
+    assert_eq!(RequestHeader::decode(header).unwrap().has_log_positions, !rest.is_empty());
+    decode_log_positions(rest).map(|it| (it.start.0, it.position)).collect()
+}
+
+#[test]
+fn a_frame_reports_the_observed_positions_of_the_other_logs_once() {
+    let fabric = Fabric::new(1);
+    let [first, second] = ["first", "second"].map(|address| fabric.connect(address));
+    send_positions(&first);
+    answer_frame(&first, &[], None, [100, 50]);
+    assert_eq!([(); 2].map(|()| send_positions(&second)), [vec![(1, 50)], vec![]]);
+    first.deliver_reply(encode_notice(120).to_vec());
+    assert_eq!([&first, &second].map(|link| send_positions(link)), [vec![], vec![(1, 100)]]);
+}
+
+#[test]
+fn a_worker_keeps_the_positions_that_it_has_raised_last() {
+    let fabric = Fabric::new(1);
+    for start in 1..1000 {
+        fabric.raise_log_position(LogPosition { start: StartId(start), position: 1 });
+        fabric.raise_log_position(LogPosition { start: StartId(0), position: start });
+    }
+    assert_eq!([0, 1, 999].map(|it| fabric.get_log_position(StartId(it))), [999, 0, 1]);
+    assert_eq!(send_positions(&fabric.connect("server")).len(), MAX_LOG_POSITIONS);
 }

@@ -3,6 +3,8 @@
 //! A task per member connects until the lease is open there, and then sends heartbeats. Meanwhile
 //! the attempt waits for all members, or works to evict the only one that is missing.
 
+mod roll_forward;
+
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
@@ -14,6 +16,7 @@ use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 
+use self::roll_forward::roll_forward_members;
 use super::configuration::Member;
 use super::contact::{Contact, describe_server, limit_request, raise_epoch, sleep_randomly};
 use super::error::JoinError;
@@ -97,7 +100,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Returns the lease when it is open on every member.
-    pub(super) async fn open_everywhere(&self) -> Result<Lease, JoinError> {
+    pub(super) async fn open_everywhere(&self) -> Result<Rc<Lease>, JoinError> {
         let result = match self.mode {
             _ if self.get_lease().configuration.is_recovering() => Err(JoinError::Recovering),
             Mode::Participant => self.run_with_members(self.participate()).await,
@@ -383,15 +386,15 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    async fn observe(&self) -> Result<Lease, JoinError> {
+    async fn observe(&self) -> Result<Rc<Lease>, JoinError> {
         self.wait_until_settled().await;
         let lease = self.get_lease();
         let complete =
             lease.to_complete().ok_or_else(|| self.get_error(lease.list_missing()[0]))?;
-        self.check_starts(&lease).await.map(|()| complete)
+        self.check_starts(&lease).await.map(|()| Rc::new(complete))
     }
 
-    async fn participate(&self) -> Result<Lease, JoinError> {
+    async fn participate(&self) -> Result<Rc<Lease>, JoinError> {
         let count_missing = || self.lease.borrow().list_missing().len();
         let started_at = self.fabric.get_time();
         while count_missing() > 1 {
@@ -429,7 +432,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Returns the complete lease.
-    async fn start_session(&self) -> Result<Lease, JoinError> {
+    async fn start_session(&self) -> Result<Rc<Lease>, JoinError> {
         let lease = self.get_lease();
         let record = Record::from_configuration(&lease.configuration);
         if self.joiner.has_seen_damage.take() {
@@ -443,8 +446,10 @@ impl<'a> Attempt<'a> {
             lease.finish_possible_reinstatement(self.joiner).await?;
         }
         self.joiner.record_member_addresses(&lease);
-        let starts = self.starts.borrow().iter().flatten().map(Starts::get_latest).collect();
-        Ok(Lease { is_changing, starts, ..lease.to_complete().expect("no member is missing") })
+        let lease = Lease { is_changing, ..lease.to_complete().expect("no member is missing") };
+        let (lease, starts) = (Rc::new(lease), self.starts.borrow().clone());
+        roll_forward_members(&lease, &self.joiner.known_starts, &starts).await?;
+        Ok(lease)
     }
 
     /// Waits until there is evidence against `member`, gathered while all others were reachable.

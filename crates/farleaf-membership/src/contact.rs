@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
+use farleaf_fabric::control::{Answer, Call, LeaseTable, LogPosition, Refusal, ServerInfo};
 use farleaf_fabric::{Epoch, Fabric, FormatLevel, Incarnation, LeaseId, Link};
 use futures::FutureExt;
 
@@ -54,6 +54,13 @@ pub(super) async fn describe_server(link: &Rc<Link>) -> Result<(ServerInfo, Star
 pub(super) async fn list_leases(link: &Rc<Link>) -> Result<LeaseTable, JoinError> {
     match send_call(link, &Call::ListLeases).await? {
         Answer::Leases(table) => Ok(table),
+        _ => Err(reject_answer(link)),
+    }
+}
+
+pub(super) async fn list_log_positions(link: &Rc<Link>) -> Result<Vec<LogPosition>, JoinError> {
+    match send_call(link, &Call::ListLogPositions).await? {
+        Answer::LogPositions(positions) => Ok(positions),
         _ => Err(reject_answer(link)),
     }
 }

@@ -241,13 +241,13 @@ fn get_primary(lease: &Lease, node: NodeId) -> Replica {
     lease.configuration.shards[lease.configuration.geometry.get_shard(node)].primary
 }
 
-fn get_shard_range(lease: &Lease, shard: usize) -> Range<u32> {
+pub(super) fn get_shard_range(lease: &Lease, shard: usize) -> Range<u32> {
     let geometry = lease.configuration.geometry;
     geometry.get_first_node(shard).0..geometry.get_first_node(shard + 1).0
 }
 
 /// Returns the lock words on the primary that are not 0, in the order of `nodes`, which are a group or a shard.
-async fn list_lock_words(
+pub(super) async fn list_lock_words(
     lease: &Lease,
     nodes: Range<u32>,
 ) -> Result<Vec<(NodeId, u64)>, JoinError> {

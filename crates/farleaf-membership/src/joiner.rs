@@ -98,11 +98,11 @@ impl Joiner {
         identity: PoolIdentity,
     ) -> Self {
         Self {
-            fabric,
             seed_addresses: addresses,
             configuration: RefCell::default(),
             installed_epoch: Cell::default(),
-            known_starts: KnownStarts::new(identity.clone()),
+            known_starts: KnownStarts::new(fabric.clone(), identity.clone()),
+            fabric,
             identity,
             verdicts: Verdicts::default(),
             veto: Veto::default(),
@@ -217,7 +217,7 @@ impl Joiner {
     }
 
     async fn run_attempt(&self, mode: Mode) -> Result<Rc<Lease>, JoinError> {
-        Attempt::new(self, self.discover_pool().await?, mode).open_everywhere().await.map(Rc::new)
+        Attempt::new(self, self.discover_pool().await?, mode).open_everywhere().await
     }
 
     async fn retain_lease(

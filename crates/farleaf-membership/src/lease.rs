@@ -36,8 +36,6 @@ pub struct Lease {
     pub scratch_slot_bytes: u32,
     /// Whether the next configuration was already accepted when the lease opened.
     pub(super) is_changing: bool,
-    /// The record word of the start of each member. An observer has none.
-    pub(super) starts: Vec<u64>,
 }
 
 impl Lease {
@@ -50,8 +48,6 @@ impl Lease {
     /// Ends the lease and frees its scratch slots without recovery, so it must never have taken a
     /// node lock.
     pub async fn release(&self) {
-        // This may be the last lease for a long time.
-        (0..self.links.len()).for_each(|member| self.post_position(member));
         self.to_partial().release().await;
     }
 
@@ -143,7 +139,6 @@ impl PartialLease {
             scratch_slot_count: self.configuration.scratch_slot_count,
             scratch_slot_bytes: self.configuration.scratch_slot_bytes,
             is_changing: false,
-            starts: Vec::new(),
         })
     }
 

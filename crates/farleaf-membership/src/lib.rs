@@ -25,7 +25,6 @@ mod installation;
 mod joiner;
 mod lease;
 mod lease_tables;
-mod log_positions;
 mod metadata;
 mod placement;
 mod pool_identity;

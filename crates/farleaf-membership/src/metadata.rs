@@ -9,7 +9,6 @@ use farleaf_fabric::{Address, Link, Region, ReplyData, Ticket};
 pub(super) use self::record::{Proposal, Record, RecordSlot};
 use super::configuration::MAX_EXTENTS;
 use super::error::JoinError;
-use super::log_positions::PositionRecord;
 
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
@@ -28,14 +27,15 @@ pub(super) const ACCEPTOR_WORD: Address = CLAIM_WORD.add_offset(64);
 pub const ZERO_WORD: Address = CLAIM_WORD.add_offset(512);
 /// The latest start of this server that was verified against the records on all members.
 pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
+/// The latest start of this server whose interrupted commits were rolled forward.
+pub(super) const ROLLED_FORWARD_START_WORD: Address = CLAIM_WORD.add_offset(1280);
+/// On the first member: the lease that rolls members forward, or 0.
+pub(super) const ROLL_FORWARD_LOCK: Address = CLAIM_WORD.add_offset(1288);
 /// Takes the writes of [`transfer_probe`]. Nothing depends on its content.
 const PROBE_AREA: Address = CLAIM_WORD.add_offset(1536);
 const PROBE_AREA_BYTES: usize = 512;
 /// One word for each `start_slot`.
 const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);
-/// One [`PositionRecord`] for each `start_slot`, at the end of the region.
-const POSITION_RECORDS: Address =
-    CLAIM_WORD.add_offset(METADATA_REGION_BYTES - (1 << u8::BITS) * PositionRecord::BYTES as u64);
 const PROPOSALS: Address = CLAIM_WORD.add_offset(4096);
 const REPORTS: Address =
     PROPOSALS.add_offset(PROPOSAL_SLOT_COUNT as u64 * PROPOSAL_SLOT_BYTES as u64);
@@ -43,10 +43,9 @@ const TRANSFERS: Address = REPORTS.add_offset(MAX_SCRATCH_SLOTS as u64 * WORD_BY
 const CONFIGURATIONS: Address =
     TRANSFERS.add_offset(MAX_EXTENTS as u64 * TRANSFER_ENTRY_BYTES as u64);
 
-// Release 0.5.0 has left records between the two.
 const _: () = assert!(
     CONFIGURATIONS.offset + CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64
-        <= POSITION_RECORDS.offset
+        <= METADATA_REGION_BYTES
 );
 
 /// Returns the address of the suspicion report of the lease in scratch slot `slot`.
@@ -56,10 +55,6 @@ pub(super) fn locate_report(slot: u32) -> Address {
 
 pub(super) fn locate_start_record(start_slot: u8) -> Address {
     START_RECORDS.add_offset(u64::from(start_slot) * WORD_BYTES as u64)
-}
-
-pub(super) fn locate_position_record(start_slot: u8) -> Address {
-    POSITION_RECORDS.add_offset(u64::from(start_slot) * PositionRecord::BYTES as u64)
 }
 
 pub(super) fn locate_marker(extent: u32) -> Address {

@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use farleaf_fabric::{Epoch, Incarnation};
 
 use super::configuration::Configuration;
-use super::log_positions::PositionRecord;
 
 /// The first pool that any of its users has found. Clones share their state, across threads.
 ///
@@ -21,8 +20,6 @@ pub(super) struct State {
     configuration: Option<Configuration>,
     /// For each incarnation, the record word of the latest start that a worker has used.
     pub(super) used_starts: BTreeMap<Incarnation, u64>,
-    /// By the record word of a start: the highest position of its log that is known to have been durable.
-    positions: BTreeMap<u64, u64>,
 }
 
 impl PoolIdentity {
@@ -39,17 +36,6 @@ impl PoolIdentity {
             known => *known = Some(configuration.clone()),
         }
         true
-    }
-
-    pub(super) fn add_position(&self, PositionRecord { start, position }: PositionRecord) {
-        let mut state = self.lock_state();
-        let known_position = state.positions.entry(start).or_default();
-        *known_position = position.max(*known_position);
-    }
-
-    /// Returns the highest known position of `start`, or 0.
-    pub(super) fn get_position(&self, start: u64) -> u64 {
-        self.lock_state().positions.get(&start).copied().unwrap_or(0)
     }
 
     pub(super) fn lock_state(&self) -> MutexGuard<'_, State> {

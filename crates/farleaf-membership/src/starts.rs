@@ -7,7 +7,9 @@
 //! A member with the record of a former member is a *witness* for it. A later member gets that record from a
 //! witness, before any vote or session.
 //!
-//! A start can also end before its last confirmed write, which [`log_positions`](super::log_positions) detects.
+//! A start can also end before its last confirmed write. So each start lists the log position from which it has
+//! resumed, and every frame tells its server the positions of the other logs that its worker has seen. A server runs
+//! from an old image if one of its starts has ended below a position that a worker or another server knows.
 //!
 //! If all members that answer have resumed from images, only a missing one can have such a record, or know that
 //! a recovery has given them up. So that one is not evicted, even if an empty server has its address.
@@ -16,19 +18,16 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use farleaf_fabric::control::Start;
+use farleaf_fabric::control::{LogPosition, Start};
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug};
-use futures::future::{OptionFuture, try_join_all};
+use farleaf_fabric::{Address, Fabric, Incarnation, Link, ReplyData, SeededBug};
+use futures::future::{OptionFuture, join, try_join_all};
 
 use super::configuration::{Configuration, Member};
-use super::contact::{Contact, describe_server};
+use super::contact::{Contact, describe_server, list_log_positions};
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
-use super::log_positions::PositionRecord;
-use super::metadata::{
-    VERIFIED_START_WORD, locate_position_record, locate_start_record, read_word, wait_for_verb,
-};
+use super::metadata::{VERIFIED_START_WORD, locate_start_record, read_word, wait_for_verb};
 use super::pool_identity::PoolIdentity;
 
 /// The bits of a record that come from the incarnation. They tell it from the record of an earlier
@@ -49,49 +48,47 @@ fn encode_unused_record(incarnation: Incarnation) -> u64 {
     (incarnation.0 | 1 << 63) >> 1
 }
 
-/// The records on one server, by `start_slot`.
+/// What one server knows of the others.
 pub(super) struct RecordTable {
+    /// By `start_slot`.
     starts: ReplyData,
     /// A server without a log is no witness of positions.
-    positions: Option<ReplyData>,
+    positions: Vec<LogPosition>,
 }
 
 impl RecordTable {
-    async fn read(link: &Link, slot_count: usize) -> Result<Self, JoinError> {
+    async fn read(link: &Rc<Link>, slot_count: usize) -> Result<Self, JoinError> {
         let starts = link.read(locate_start_record(0), slot_count * WORD_BYTES);
-        let positions = (link.get_durable_position() > 0)
-            .then(|| link.read(locate_position_record(0), slot_count * PositionRecord::BYTES));
-        let starts = wait_for_verb(link, starts).await?;
-        let positions =
-            OptionFuture::from(positions.map(|it| wait_for_verb(link, it))).await.transpose()?;
-        Ok(Self { starts, positions })
+        let positions = (link.get_durable_position() > 0).then(|| list_log_positions(link));
+        let (starts, positions) =
+            join(wait_for_verb(link, starts), OptionFuture::from(positions)).await;
+        Ok(Self { starts: starts?, positions: positions.transpose()?.unwrap_or_default() })
     }
 
     fn get_start(&self, start_slot: u8) -> u64 {
         self.starts.get_word(start_slot.into())
     }
-
-    fn get_position(&self, start_slot: u8) -> Option<PositionRecord> {
-        let (words, first_index) = (self.positions.as_ref()?, 2 * usize::from(start_slot));
-        Some(PositionRecord::decode([0, 1].map(|index| words.get_word(first_index + index))))
-    }
 }
 
-/// The starts of one server, oldest first: the record word of each, and the log position from which it has
-/// resumed. It is never empty.
+/// The starts of one server, oldest first: each with its record word. It is never empty.
 #[derive(Clone)]
-pub(super) struct Starts(Rc<[(u64, u64)]>);
+pub(super) struct Starts(Rc<[(u64, Start)]>);
 
 impl Starts {
     pub(super) fn new(incarnation: Incarnation, starts: &[Start]) -> Self {
         let tag = encode_tag(incarnation);
-        let encode = |start: &Start| (tag | start.id.0 & !INCARNATION_MASK, start.position);
+        let encode = |start: &Start| (tag | start.id.0 & !INCARNATION_MASK, *start);
         Self(starts.iter().map(encode).collect())
     }
 
     /// Returns whether the server runs from an image.
     pub(super) fn has_resumed(&self) -> bool {
         self.0.len() > 1
+    }
+
+    /// Returns whether that image has a redo log.
+    pub(super) fn has_resumed_from_log(&self) -> bool {
+        self.0[self.0.len() - 1].1.position > 0
     }
 
     pub(super) fn get_latest(&self) -> u64 {
@@ -114,19 +111,23 @@ impl Starts {
     }
 
     /// Returns each earlier start with the position up to which the server has its changes.
-    fn list_ends(&self) -> impl Iterator<Item = PositionRecord> {
-        self.0.windows(2).map(|pair| PositionRecord { start: pair[0].0, position: pair[1].1 })
+    fn list_ends(&self) -> impl Iterator<Item = LogPosition> {
+        self.0
+            .windows(2)
+            .map(|pair| LogPosition { start: pair[0].1.id, position: pair[1].1.position })
     }
 
-    /// Returns whether the server lacks changes that one of its starts had confirmed, according to `record`.
-    fn ends_before(&self, record: PositionRecord) -> bool {
-        self.list_ends().any(|end| end.start == record.start && end.position < record.position)
+    /// Returns a position in `table` that one of the starts has confirmed, and that the server lacks.
+    fn find_lost_position(&self, table: &RecordTable) -> Option<LogPosition> {
+        let is_lost = |known: &LogPosition| {
+            self.list_ends().any(|end| end.start == known.start && end.position < known.position)
+        };
+        table.positions.iter().copied().find(is_lost)
     }
 
     /// Returns whether `table` proves that the server with `start_slot` runs from old data.
     pub(super) fn is_refuted_by(&self, table: &RecordTable, start_slot: u8) -> bool {
-        self.lacks(table.get_start(start_slot))
-            || table.get_position(start_slot).is_some_and(|record| self.ends_before(record))
+        self.lacks(table.get_start(start_slot)) || self.find_lost_position(table).is_some()
     }
 
     /// Returns whether the open members of `lease` prove that the former member with `start_slot` has
@@ -152,6 +153,7 @@ pub(super) struct OutdatedRecord<'a> {
 
 /// The starts that one worker knows to be recorded.
 pub(super) struct KnownStarts {
+    fabric: Rc<Fabric>,
     identity: PoolIdentity,
     /// By incarnation: the latest start that this worker has used or found in a record.
     own: RefCell<BTreeMap<Incarnation, u64>>,
@@ -160,8 +162,8 @@ pub(super) struct KnownStarts {
 }
 
 impl KnownStarts {
-    pub(super) fn new(identity: PoolIdentity) -> Self {
-        Self { identity, own: RefCell::default(), shared: RefCell::default() }
+    pub(super) fn new(fabric: Rc<Fabric>, identity: PoolIdentity) -> Self {
+        Self { fabric, identity, own: RefCell::default(), shared: RefCell::default() }
     }
 
     /// Learns the starts that the other workers of the client have used. Only a list of starts that
@@ -182,34 +184,8 @@ impl KnownStarts {
 
     /// Returns whether a start is known to have confirmed changes that the server with `starts` lacks.
     fn has_short_log(&self, starts: &Starts) -> bool {
-        starts.list_ends().any(|end| end.position < self.identity.get_position(end.start))
-    }
-
-    /// Learns the positions in `tables`, which has the records of each open member of `lease`.
-    fn load_positions(&self, lease: &PartialLease, tables: &[RecordTable]) {
-        for member in lease.list_recorded_members() {
-            let records = tables.iter().filter_map(|table| table.get_position(member.start_slot));
-            let records = records.filter(|record| is_record_of(record.start, member));
-            records.for_each(|record| self.identity.add_position(record));
-        }
-    }
-
-    /// Gives the open members of `lease` the last known position of each missing or former member, whose
-    /// positions no session records any more.
-    fn post_final_positions(&self, lease: &PartialLease, tables: &[RecordTable]) {
-        let is_open = |index| lease.members.get(index).is_some_and(Option::is_some);
-        for (_, member) in lease.list_recorded_members().enumerate().filter(|it| !is_open(it.0)) {
-            let mut starts = tables.iter().map(|table| table.get_start(member.start_slot));
-            let Some(start) = starts.find(|&start| is_record_of(start, member)) else { continue };
-            let record = PositionRecord { start, position: self.identity.get_position(start) };
-            for (table, (_, link)) in tables.iter().zip(lease.list_links()) {
-                if record.position > 0
-                    && table.get_position(member.start_slot).is_some_and(|it| it != record)
-                {
-                    record.post(link, member.start_slot);
-                }
-            }
-        }
+        starts.list_ends().any(|end| end.position < self.fabric.get_log_position(end.start))
+            && !self.fabric.has_bug(SeededBug("forget-log-positions"))
     }
 
     /// Returns whether the server of `contact` has the contents of `incarnation`, as far as is known.
@@ -226,7 +202,7 @@ impl KnownStarts {
         &self,
         lease: &'a PartialLease,
         starts: &[Option<Starts>],
-    ) -> Result<(Vec<OutdatedRecord<'a>>, Vec<RecordTable>), JoinError> {
+    ) -> Result<Vec<OutdatedRecord<'a>>, JoinError> {
         let members = &lease.configuration.members;
         let slot_count = lease
             .list_recorded_members()
@@ -234,7 +210,11 @@ impl KnownStarts {
             .max()
             .unwrap_or(0);
         let tables = lease.read_tables(slot_count).await?;
-        self.load_positions(lease, &tables);
+        for (starts, table) in
+            starts.iter().flatten().flat_map(|it| tables.iter().map(move |table| (it, table)))
+        {
+            starts.find_lost_position(table).inspect(|&it| self.fabric.raise_log_position(it));
+        }
         let mut has_mismatch = starts.iter().flatten().any(|starts| self.has_short_log(starts));
         let mut outdated = Vec::new();
         for (table, (_, link)) in tables.iter().zip(lease.list_links()) {
@@ -264,7 +244,7 @@ impl KnownStarts {
             return Err(JoinError::Reconfiguring);
         }
         outdated.extend(lease.list_missing_former_records(&tables));
-        Ok((outdated, tables))
+        Ok(outdated)
     }
 
     /// Verifies the open members of `lease`, and records their running starts on all of them. The
@@ -280,8 +260,7 @@ impl KnownStarts {
             let is_recorded = [word, latest].contains(&swap.await?.get_word(0));
             is_recorded.then_some(()).ok_or(JoinError::Reconfiguring)
         };
-        let (outdated, tables) = self.verify(lease, starts).await?;
-        self.post_final_positions(lease, &tables);
+        let outdated = self.verify(lease, starts).await?;
         try_join_all(outdated.into_iter().map(swap_record)).await?;
         if lease.fabric.has_bug(SeededBug("forget-used-starts")) {
             return Ok(());
@@ -400,7 +379,7 @@ impl PartialLease {
 }
 
 /// Returns all records on the server of `link`.
-pub(super) async fn read_start_records(link: &Link) -> Result<RecordTable, JoinError> {
+pub(super) async fn read_start_records(link: &Rc<Link>) -> Result<RecordTable, JoinError> {
     RecordTable::read(link, 1 << u8::BITS).await
 }
 

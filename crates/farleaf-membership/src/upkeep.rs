@@ -21,7 +21,6 @@ use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
-use super::log_positions::PositionRecorder;
 use super::metadata::ACCEPTOR_WORD;
 use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
@@ -108,13 +107,10 @@ impl Upkeep {
                 std::future::pending::<()>().await;
             }
         };
-        let recorder = PositionRecorder { lease: &self.lease, identity: &joiner.identity };
-        let (work, records) = (pin!(work), pin!(recorder.record_periodically()));
-        let end =
-            match select(pin!(monitor_members(&self.lease, joiner)), select(work, records)).await {
-                Either::Left((end, _)) if end.get_suspect().is_some() || self.is_steady() => end,
-                _ => SessionEnd::Reconfiguration,
-            };
+        let end = match select(pin!(monitor_members(&self.lease, joiner)), pin!(work)).await {
+            Either::Left((end, _)) if end.get_suspect().is_some() || self.is_steady() => end,
+            _ => SessionEnd::Reconfiguration,
+        };
         if let SessionEnd::Silent { address, .. } = &end {
             joiner.silent_address.replace(Some(address.clone()));
         }

@@ -57,7 +57,7 @@ impl Execution {
     /// Returns the verb that the next step starts or continues. A control call and an empty frame
     /// have none.
     pub fn get_next_verb(&self) -> Option<Verb<'_>> {
-        Verb::decode(&mut &self.frame[self.verb_start..])
+        Verb::decode(&mut &self.frame[self.verb_start..self.request.body_end])
             .ok()
             .filter(|_| self.request.call.is_none())
     }
@@ -82,10 +82,13 @@ impl Execution {
             connection.execute(&self.request, &self.frame, now, &mut self.reply);
             return Step::Finished(std::mem::take(&mut self.reply));
         };
-        self.reply.resize(self.reply.len().max(ReplyHeader::BYTES), 0);
+        if self.reply.is_empty() {
+            connection.log_peer_positions(&self.request, &self.frame);
+            self.reply.resize(ReplyHeader::BYTES, 0);
+        }
 
         let Connection { memory, dependencies, .. } = connection;
-        let mut rest = &self.frame[self.verb_start..];
+        let mut rest = &self.frame[self.verb_start..self.request.body_end];
         match Verb::decode(&mut rest).expect("the frame has another verb") {
             Verb::Write { address, data } => {
                 let packet_end = data.len().min(self.packet_start + PACKET_BYTES);
@@ -139,7 +142,7 @@ impl Execution {
             }
             verb => memory.execute_verbs(dependencies, [verb], &mut self.reply),
         }
-        self.verb_start = self.frame.len() - rest.len();
+        self.verb_start = self.request.body_end - rest.len();
         if !rest.is_empty() {
             return Step::Advanced;
         }

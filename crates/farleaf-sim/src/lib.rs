@@ -47,6 +47,7 @@ pub use network::{
     Crash, Cut, Direction, DiskOptions, HostId, Image, LinkSpeed, LinkVariation, LockWord, Network,
     NetworkOptions, ServerId, Slowdown, Stalls,
 };
+pub use plan::Plan;
 pub use required_event::RequiredEvent;
 pub use run::{RunReport, run_seed};
 pub use runner::WorkloadRunner;

@@ -7,10 +7,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_fabric::control::Start;
-use farleaf_fabric::wire::{METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, WORD_BYTES};
+use farleaf_fabric::wire::{
+    MAX_BODY_BYTES, MAX_LOG_POSITIONS, METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, WORD_BYTES,
+};
 use farleaf_fabric::{Address, Region, SeededBug};
 
 use super::pages::{DirtyPages, PAGE_BYTES};
+use super::peer_positions::PeerPositions;
 use super::record::MAX_CONTROL_RECORD_BYTES;
 use super::{ControlRecord, MalformedLog, Record, RedoLog};
 use crate::memory::{Memory, MemoryOptions};
@@ -34,7 +37,9 @@ impl MemoryOptions {
     /// Returns the most bytes by which a server with `thread_count` event loops can append beyond
     /// [`RedoLog::set_position_limit`]: a frame of each thread, and the end of every lease.
     pub fn get_max_log_overrun(&self, thread_count: usize) -> u64 {
-        (thread_count * farleaf_fabric::wire::MAX_BODY_BYTES) as u64
+        let frame_bytes =
+            MAX_BODY_BYTES as u64 + MAX_LOG_POSITIONS as u64 * MAX_CONTROL_RECORD_BYTES;
+        thread_count as u64 * frame_bytes
             + (u64::from(self.scratch_slot_count) + 2) * MAX_CONTROL_RECORD_BYTES
     }
 }
@@ -47,7 +52,7 @@ impl Memory {
             Some(_) => self.list_nonzero_pages(),
             None => DirtyPages::new(self.get_options().capacity_bytes, true),
         };
-        self.attach_log(RedoLog::new(0, dirty_pages))
+        self.attach_log(RedoLog::new(0, dirty_pages, PeerPositions::default()))
     }
 
     /// Begins a checkpoint. Without a log it lists every page that is not zero, and no verb may run.
@@ -65,7 +70,11 @@ impl Memory {
             }
         });
         let mut state = Vec::new();
-        records.iter().for_each(|&record| Record::Control(record).encode(&mut state));
+        let peer_positions =
+            self.list_peer_positions().into_iter().map(ControlRecord::PeerPosition);
+        for record in records.iter().copied().chain(peer_positions) {
+            Record::Control(record).encode(&mut state);
+        }
         let slot_bytes = u64::from(self.get_options().scratch_slot_bytes);
         let bug = SeededBug("checkpoint-without-lock-lists");
         for record in records {
@@ -138,6 +147,7 @@ pub struct Replay<'a> {
     memory: &'a Memory,
     position: u64,
     dirty_pages: DirtyPages,
+    peer_positions: PeerPositions,
 }
 
 impl<'a> Replay<'a> {
@@ -145,7 +155,8 @@ impl<'a> Replay<'a> {
     /// [`Memory::restore_data`], before or after this call.
     pub fn new(memory: &'a Memory, position: u64, state: &[u8]) -> Result<Self, MalformedLog> {
         let dirty_pages = DirtyPages::new(memory.get_options().capacity_bytes, false);
-        let mut replay = Self { memory, position, dirty_pages };
+        let mut replay =
+            Self { memory, position, dirty_pages, peer_positions: PeerPositions::default() };
         let mut records = state;
         // This record gives the incarnation, and must not zero the pages.
         let Record::Control(ControlRecord::Reset(incarnation)) = Record::decode(&mut records)?
@@ -182,7 +193,8 @@ impl<'a> Replay<'a> {
     /// record of this start, and the next checkpoint lists the replayed pages too.
     pub fn finish(self) -> &'a RedoLog {
         let start = Start { id: self.memory.get_start_id(), position: self.position };
-        let log = self.memory.attach_log(RedoLog::new(self.position, self.dirty_pages));
+        let log = RedoLog::new(self.position, self.dirty_pages, self.peer_positions);
+        let log = self.memory.attach_log(log);
         self.memory.resume(start);
         log
     }
@@ -197,6 +209,9 @@ impl<'a> Replay<'a> {
             let record = Record::decode(&mut records)?;
             match record {
                 Record::Store { address, data } => self.memory.store_record(address, data)?,
+                Record::Control(ControlRecord::PeerPosition(position)) => {
+                    self.peer_positions.raise_position(position);
+                }
                 Record::Control(record) => self.memory.replay_control(record)?,
             }
             self.dirty_pages.mark_record(record);

@@ -7,21 +7,24 @@
 
 mod checkpoint;
 mod pages;
+mod peer_positions;
 mod record;
 mod recorder;
 mod stamps;
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
 
-use farleaf_fabric::{Region, SeededBug};
+use farleaf_fabric::SeededBug;
+use farleaf_fabric::control::LogPosition;
 
 pub use checkpoint::{Checkpoint, Replay};
 pub use pages::{DirtyPages, PAGE_BYTES};
+use peer_positions::PeerPositions;
 pub use record::MalformedLog;
 pub(crate) use record::{ControlRecord, Record};
 pub(crate) use recorder::{Dependencies, Recorder};
@@ -35,9 +38,10 @@ pub(crate) struct Tail {
     records: Vec<u8>,
     /// The position at the end of `records`.
     position: u64,
-    /// The position after the last change of the data region.
-    data_position: u64,
     dirty_pages: DirtyPages,
+    peer_positions: PeerPositions,
+    /// Whether a reply waits for any of `records`.
+    is_awaited: bool,
     is_driver_waiting: bool,
 }
 
@@ -49,9 +53,6 @@ impl Tail {
         record.encode(&mut self.records);
         self.dirty_pages.mark_record(record);
         self.position += (self.records.len() - earlier_length) as u64;
-        if matches!(record, Record::Store { address, .. } if address.region == Region::Data) {
-            self.data_position = self.position;
-        }
         self.position
     }
 }
@@ -60,18 +61,13 @@ impl Tail {
 #[repr(align(128))]
 struct Aligned<T>(T);
 
-/// The positions of the [`Tail`] at the end of the latest frame or control record.
-struct FlushedPositions {
-    position: AtomicU64,
-    data_position: AtomicU64,
-}
-
 /// The records of one server that are not durable yet, and the positions that its replies depend on.
 pub struct RedoLog {
     /// It is locked after the control state and after any lease.
     tail: Aligned<Mutex<Tail>>,
     appended: Condvar,
-    flushed: Aligned<FlushedPositions>,
+    /// The position of the [`Tail`] at the end of the latest frame or control record.
+    flushed_position: Aligned<AtomicU64>,
     durable_position: AtomicU64,
     position_limit: AtomicU64,
     wakers: Aligned<Mutex<Vec<Waker>>>,
@@ -82,21 +78,19 @@ pub struct RedoLog {
 }
 
 impl RedoLog {
-    fn new(position: u64, dirty_pages: DirtyPages) -> Self {
+    fn new(position: u64, dirty_pages: DirtyPages, peer_positions: PeerPositions) -> Self {
         let tail = Tail {
             records: Vec::new(),
             position,
-            data_position: 0,
             dirty_pages,
+            peer_positions,
+            is_awaited: false,
             is_driver_waiting: false,
         };
         Self {
             tail: Aligned(Mutex::new(tail)),
             appended: Condvar::new(),
-            flushed: Aligned(FlushedPositions {
-                position: position.into(),
-                data_position: 0.into(),
-            }),
+            flushed_position: Aligned(position.into()),
             durable_position: position.into(),
             position_limit: u64::MAX.into(),
             wakers: Aligned(Mutex::default()),
@@ -119,16 +113,17 @@ impl RedoLog {
     }
 
     /// Replaces the contents of `block` with all records that were not taken yet, and returns their
-    /// positions. If there are none, it waits for up to `timeout`. The range is empty after that.
+    /// positions. If no reply waits for them, it first waits for up to `timeout`. The range may be empty then.
     pub fn take_block(&self, block: &mut Vec<u8>, timeout: Duration) -> Range<u64> {
         let mut tail = self.lock_tail();
-        if tail.records.is_empty() && !timeout.is_zero() {
+        if !tail.is_awaited && !timeout.is_zero() {
             tail.is_driver_waiting = true;
             let is_waiting = |tail: &mut Tail| tail.is_driver_waiting;
             tail = self.appended.wait_timeout_while(tail, timeout, is_waiting).expect(NO_PANIC).0;
             tail.is_driver_waiting = false;
         }
         block.clear();
+        tail.is_awaited = false;
         std::mem::swap(block, &mut tail.records);
         tail.position - block.len() as u64..tail.position
     }
@@ -151,7 +146,7 @@ impl RedoLog {
     /// Returns whether new frames must wait for a higher [`RedoLog::set_position_limit`].
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.flushed.0.position.load(Acquire) >= self.position_limit.load(Acquire)
+        self.flushed_position.0.load(Acquire) >= self.position_limit.load(Acquire)
             && !self.has_bug(SeededBug("ignore-full-log"))
     }
 
@@ -197,13 +192,29 @@ impl RedoLog {
 
     /// Offers the records of `tail` to the driver. A frame does this at its end, so that it needs one sync.
     pub(crate) fn flush_tail(&self, mut tail: MutexGuard<'_, Tail>) {
-        self.flushed.0.position.store(tail.position, Release);
-        self.flushed.0.data_position.store(tail.data_position, Relaxed);
-        let needs_wake = std::mem::take(&mut tail.is_driver_waiting);
+        self.flushed_position.0.store(tail.position, Release);
+        tail.is_awaited = !tail.records.is_empty();
+        let needs_wake = tail.is_awaited && std::mem::take(&mut tail.is_driver_waiting);
         drop(tail);
         if needs_wake {
             self.appended.notify_one();
         }
+    }
+
+    /// Appends those of `positions` that are higher than the known ones. No reply waits for them, so they cost
+    /// no sync of their own. They precede the changes of their request, which a crash thus cannot keep without them.
+    pub(crate) fn log_peer_positions(&self, positions: impl Iterator<Item = LogPosition>) {
+        let mut tail = self.lock_tail();
+        for position in positions {
+            if tail.peer_positions.raise_position(position) {
+                tail.append_record(Record::Control(ControlRecord::PeerPosition(position)));
+            }
+        }
+        self.flushed_position.0.store(tail.position, Release);
+    }
+
+    pub(crate) fn list_peer_positions(&self) -> Vec<LogPosition> {
+        self.lock_tail().peer_positions.list_positions()
     }
 
     /// Appends `record` and calls `apply_change`, with no logged verb in between.

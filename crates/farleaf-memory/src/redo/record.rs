@@ -1,7 +1,7 @@
 //! The records of the redo log. A record holds the result of a verb or a control call and never its
 //! operands, so a replay may repeat a change that a checkpoint already has.
 
-use farleaf_fabric::control::Start;
+use farleaf_fabric::control::{LogPosition, Start};
 use farleaf_fabric::wire::{Verb, WORD_BYTES};
 use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ pub(crate) enum ControlRecord {
     Retain(LeaseId),
     /// Frees and zeroes the slot of the lease, if it has one, and keeps its id from opening.
     Retire(LeaseId),
+    /// A request has reported this position of another log.
+    PeerPosition(LogPosition),
 }
 
 impl ControlRecord {

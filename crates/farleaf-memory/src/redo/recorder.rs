@@ -6,7 +6,7 @@ use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_fabric::wire::{LogTrailer, MAX_UNSYNCED_RANGES, Verb, WORD_BYTES, encode_notice};
-use farleaf_fabric::{Address, Region, SeededBug};
+use farleaf_fabric::{Address, Region, SeededBug, StartId};
 
 use super::{Record, RedoLog, Tail};
 use crate::memory::Memory;
@@ -26,7 +26,9 @@ impl Dependencies {
     /// A control call can observe the effect of any other, and of every verb of a lease that has ended.
     pub(crate) fn add_whole_log(&mut self, log: &RedoLog) {
         if !log.has_bug(SeededBug("control-call-without-sync")) {
-            self.position = log.get_end_position();
+            let tail = log.lock_tail();
+            self.position = tail.position;
+            log.flush_tail(tail);
         }
     }
 
@@ -51,6 +53,7 @@ impl Dependencies {
     pub(crate) fn append_trailer(
         &mut self,
         log: &RedoLog,
+        start: StartId,
         body_start: usize,
         output: &mut Vec<u8>,
     ) {
@@ -63,8 +66,7 @@ impl Dependencies {
         let ranges = ranges.map(|range| range.start - body_start..range.end - body_start);
         let required_position =
             if log.has_bug(SeededBug("reply-before-sync")) { 0 } else { self.position };
-        let data_position = log.flushed.0.data_position.load(Relaxed);
-        LogTrailer { required_position, durable_position, data_position }.encode(ranges, output);
+        LogTrailer { required_position, durable_position, start }.encode(ranges, output);
     }
 
     pub(crate) fn is_awaiting_sync(&self) -> bool {

@@ -6,11 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::control::{Answer, Call, Refusal};
-use farleaf_fabric::wire::{LogTrailer, ReplyHeader, SAVED_SCRATCH_BYTES, Verb, encode_notice};
-use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, Timestamp};
+use farleaf_fabric::control::{Answer, Call, LogPosition, Refusal};
+use farleaf_fabric::wire::{
+    LogTrailer, MAX_LOG_POSITIONS, ReplyHeader, RequestHeader, SAVED_SCRATCH_BYTES, Verb,
+    encode_log_positions, encode_notice,
+};
+use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId, Timestamp};
 use farleaf_memory::{
-    Connection, Execution, Memory, MemoryOptions, PAGE_BYTES, RedoLog, Replay, Server,
+    Connection, Execution, Memory, MemoryOptions, PAGE_BYTES, RedoLog, Replay, Request, Server,
     ServerOptions, Step,
 };
 use fastrand::Rng;
@@ -125,6 +128,55 @@ fn a_control_answer_depends_on_the_whole_log() {
     let mut revoker = connect(&memory);
     revoker.run_call(Call::Revoke { lease: LeaseId(1) });
     assert!(revoker.is_awaiting_sync());
+}
+
+/// Returns an empty frame with `positions`, each with the number of its start.
+fn encode_positions(positions: impl Iterator<Item = (u64, u64)> + Clone) -> Vec<u8> {
+    let header = RequestHeader { body_length: 0, is_control: false, has_log_positions: true };
+    let mut frame = header.encode().to_vec();
+    let positions =
+        positions.map(|(start, position)| LogPosition { start: StartId(start), position });
+    encode_log_positions(positions, &mut frame);
+    frame
+}
+
+fn list_positions(memory: &Arc<Memory>) -> Vec<(u64, u64)> {
+    let answer = connect(memory).run_call(Call::ListLogPositions);
+    let Answer::LogPositions(positions) = answer else { panic!("{answer:?}") };
+    positions.iter().map(|it| (it.start.0, it.position)).collect()
+}
+
+#[test]
+fn the_highest_reported_positions_survive_a_restart_and_delay_no_reply() {
+    let memory = create_logged_memory();
+    let mut client = open_connection(&memory, 1);
+    let mut report = |positions: [(u64, u64); 2]| {
+        client.handle_frame(&encode_positions(positions.into_iter()), Timestamp(0)).unwrap();
+        assert!(!client.is_awaiting_sync());
+    };
+    report([(7, 70), (8, 80)]);
+    let checkpoint = memory.begin_checkpoint();
+    report([(7, 69), (9, 90)]);
+    let (position, block) = sync_log(memory.get_log().unwrap());
+    let next = Memory::new(OPTIONS, Incarnation(2)).unwrap();
+    let mut replay = Replay::new(&next, checkpoint.position, &checkpoint.state).unwrap();
+    replay.apply_block(position, &block).unwrap();
+    replay.finish();
+    assert_eq!(list_positions(&next), [(7, 70), (8, 80), (9, 90)]);
+}
+
+#[test]
+fn the_positions_of_a_request_and_of_a_server_are_bounded() {
+    let memory = create_logged_memory();
+    let frame = encode_positions((0..=MAX_LOG_POSITIONS as u64).map(|start| (start, 1)));
+    assert!(Request::parse(&memory, &frame).is_err());
+    for start in 1..2000 {
+        let frame = encode_positions([(start, 1), (0, start)].into_iter());
+        assert!(Request::parse(&memory, &frame[..start as usize % frame.len()]).unwrap().is_none());
+        connect(&memory).handle_frame(&frame, Timestamp(0)).unwrap();
+    }
+    let positions = list_positions(&memory);
+    assert_eq!((positions.len(), &positions[1022..]), (1024, &[(1999, 1), (0, 1999)][..]));
 }
 
 /// Returns all that a restart keeps, apart from the starts and the retired ids.

@@ -33,7 +33,11 @@ pub fn locate_data(offset: u64) -> Address {
 }
 
 pub fn encode_frame(body: &[u8], is_control: bool) -> Vec<u8> {
-    [&RequestHeader { body_length: body.len(), is_control }.encode(), body].concat()
+    [
+        &RequestHeader { body_length: body.len(), is_control, has_log_positions: false }.encode(),
+        body,
+    ]
+    .concat()
 }
 
 pub fn encode_verbs(verbs: &[Verb<'_>]) -> Vec<u8> {

@@ -52,7 +52,7 @@ fn a_malformed_frame_closes_only_its_connection_and_ends_its_lease() {
     let mut observer = TcpClient::connect(&server).with_lease(100);
     let frames = [
         vec![0xff, 0xff, 0xff, 0],
-        vec![0, 0, 0, 2],
+        vec![0, 0, 0, 4],
         encode_frame(&[1, 2, 3], false),
         encode_frame(&[200], true),
         encode_verbs(&[Verb::Read { address: locate_data(CAPACITY_BYTES), length: 8 }]),

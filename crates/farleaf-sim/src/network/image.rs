@@ -67,7 +67,11 @@ impl Network {
         if self.options.seeded_bug == Some(SeededBug("image-without-leases")) {
             for row in memory.get_lease_table(self.now).leases {
                 let body = postcard::to_stdvec(&Call::Release { lease: row.id }).unwrap();
-                let header = RequestHeader { body_length: body.len(), is_control: true };
+                let header = RequestHeader {
+                    body_length: body.len(),
+                    is_control: true,
+                    has_log_positions: false,
+                };
                 let frame = [&header.encode()[..], &body].concat();
                 Connection::new(memory.clone()).handle_frame(&frame, self.now).unwrap();
             }

@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use crate::harness::{Pool, milliseconds};
 
-/// A worker learns a position from a heartbeat, and records it at its next tick.
+/// A worker passes a position on with its next heartbeat.
 const RECORDING_TIME: Duration = Duration::from_millis(400);
 
 fn start_pool(seed: u64, server_count: usize, seeded_bug: Option<SeededBug>) -> Pool {

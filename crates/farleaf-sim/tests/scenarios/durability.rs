@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, DiskOptions, KeyOrder, Load, ServerId};
+use farleaf_sim::{Cluster, Crash, DiskOptions, KeyOrder, Load};
 use farleaf_tree::{Condition, Request, Response, Write};
 use fastrand::Rng;
 
@@ -24,11 +24,6 @@ fn create_cluster(seed: u64, disk: DiskOptions, seeded_bug: Option<SeededBug>) -
     options.network.memory.scratch_slot_bytes = 2 << 20;
     options.server_count = 4;
     Cluster::new(seed, options)
-}
-
-fn cycle_power(cluster: &mut Cluster, server: ServerId) {
-    let image = cluster.network.crash_server(server);
-    cluster.network.resume_server(server, image.as_ref());
 }
 
 fn list_log_positions(cluster: &Cluster) -> Vec<u64> {
@@ -68,9 +63,10 @@ fn an_idle_pool_writes_no_log() {
 }
 
 /// A sender writes a key of a hot leaf while one disk is stalled, and the holder then tries to insert that key.
-/// Returns in how many runs either of them has seen the key, and a power loss has removed it.
+/// Returns in how many runs either of them has seen the key, and a power loss has removed it. In most runs another
+/// server loses its data then, since a backup could restore the key.
 fn count_lost_keys(seeded_bug: Option<SeededBug>) -> usize {
-    let is_lost = |seed: &u64| {
+    let is_lost = |(seed, distance): &(u64, usize)| {
         let mut cluster = create_cluster(seed / 4, SMALL_DISK, seeded_bug);
         let workers = cluster.connect_workers(3);
         Load::from_inserts(KeyOrder::Ascending, 1, 2).run_requests(&mut cluster, 60);
@@ -93,11 +89,15 @@ fn count_lost_keys(seeded_bug: Option<SeededBug>) -> usize {
         cluster.run_for(Duration::from_millis(15));
         let was_seen =
             cluster.take_completions().any(|it| matches!(it.result, Ok(Response::Written { .. })));
+        let lost_server = cluster.get_servers()[(*seed as usize + distance) % 4];
         cycle_power(&mut cluster, server);
+        if lost_server != server {
+            cluster.network.restart_server(lost_server);
+        }
         was_seen
             && get_value(&mut cluster, sender, key).is_none_or(|value| value[..] != b"first"[..])
     };
-    (0..64).filter(is_lost).count()
+    (0..64).flat_map(|seed| (0..4).map(move |distance| (seed, distance))).filter(is_lost).count()
 }
 
 #[test]
@@ -156,12 +156,9 @@ fn a_log_that_lacks_a_write_from_300_ms_before_a_power_loss_of_everything_is_det
     assert_eq!(count_stale_reads_after_short_log(Duration::from_millis(300)), 0);
 }
 
-/// The writer dies before it records the position of the log on the other members.
 #[test]
-#[should_panic(expected = "known issue: the loss of the last blocks of a log is undetected")]
 fn a_log_that_lacks_the_last_write_before_a_power_loss_of_everything_is_detected() {
-    let stale_count = count_stale_reads_after_short_log(Duration::ZERO);
-    assert_eq!(stale_count, 0, "known issue: the loss of the last blocks of a log is undetected");
+    assert_eq!(count_stale_reads_after_short_log(Duration::ZERO), 0);
 }
 
 #[test]

@@ -31,6 +31,7 @@ mod loads;
 mod lock_lists;
 mod lookup_batches;
 mod lookup_starvation;
+mod lost_log_suffixes;
 mod mailbox_rings;
 mod mailbox_streams;
 mod moving_tail;

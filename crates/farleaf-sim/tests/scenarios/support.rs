@@ -11,7 +11,7 @@ use farleaf_fabric::{Fabric, SeededBug};
 use farleaf_membership::{RecoveryError, replace_server};
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
+use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId, ServerId};
 use farleaf_tree::{
     Bytes, Completion, Entries, KeyRange, RecoveryOptions, RecoveryReport, Request, Response,
 };
@@ -119,6 +119,11 @@ pub fn visit_lock_words(cluster: &Cluster, node: NodeId, mut visit: impl FnMut(&
             visit(&memory.get_words(address, 8).unwrap()[0]);
         }
     }
+}
+
+pub fn cycle_power(cluster: &mut Cluster, server: ServerId) {
+    let image = cluster.network.crash_server(server);
+    cluster.network.resume_server(server, image.as_ref());
 }
 
 /// Moves the pool to new servers, which have no record of an earlier lease.

@@ -55,7 +55,10 @@ fn send_incomplete_frame(address: &str) -> io::Result<TcpStream> {
         stream.write_all(&answer)?;
         stream.read_exact(&mut message)?;
     }
-    stream.write_all(&RequestHeader { body_length: MAX_BODY_BYTES, is_control: false }.encode())?;
+    stream.write_all(
+        &RequestHeader { body_length: MAX_BODY_BYTES, is_control: false, has_log_positions: false }
+            .encode(),
+    )?;
     stream.write_all(&vec![0; MAX_BODY_BYTES - 1]).map(|()| stream)
 }
 

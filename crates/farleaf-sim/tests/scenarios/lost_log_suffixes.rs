@@ -1,0 +1,254 @@
+//! One disk loses the last confirmed blocks of its log, and no worker survives that has seen them.
+
+use std::panic::catch_unwind;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farleaf_fabric::{Address, SeededBug};
+use farleaf_membership::{add_server, observe};
+use farleaf_pool::layout::NodeId;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{
+    Cluster, Crash, Cut, DiskOptions, HostId, Image, Load, Plan, RequiredEvent, ServerId,
+};
+use farleaf_tree::Response;
+use fastrand::Rng;
+
+use crate::support::*;
+
+/// A search for a seeded bug fails after this many seeds.
+const MAX_SEEDS: u64 = 1000;
+const LOSSES_PER_SEED: usize = 4;
+const ROOT: NodeId = NodeId(1);
+/// The sync time of the scripted tests.
+const SYNC_TIME: Duration = Duration::from_millis(2);
+
+struct Run {
+    cluster: Cluster,
+    load: Load,
+    random: Rng,
+    worker_count: usize,
+    /// The time of one step of a commit.
+    step_time: Duration,
+}
+
+impl Run {
+    fn new(seed: u64, seeded_bug: Option<SeededBug>) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let Plan { cluster: mut options, workload, concurrency, worker_count, .. } =
+            Plan::generate(&mut random);
+        let sync_time = Duration::from_micros([20, 300, 2000][random.usize(..3)]);
+        let network = &mut options.network;
+        network.disk = Some(DiskOptions { sync_time, log_bytes: 256 << 10 });
+        (network.seeded_bug, network.memory.scratch_slot_bytes) = (seeded_bug, 2 << 20);
+        let (step_time, worker_count) = (sync_time + network.round_trip, worker_count.min(4));
+        let load = Load::new(workload, concurrency.min(random.usize(1..=8)), random.fork());
+        let mut cluster = Cluster::new(seed, options);
+        cluster.connect_workers(worker_count);
+        Self { cluster, load, random, worker_count, step_time }
+    }
+
+    fn run_steps(&mut self, max_step_count: f64) {
+        self.load
+            .run_for(&mut self.cluster, self.step_time.mul_f64(self.random.f64() * max_step_count));
+    }
+
+    /// Takes a snapshot of one disk under load, and resumes from it a little later. All workers crash then, and
+    /// the other servers may lose power too.
+    fn lose_log_suffix(&mut self) {
+        self.load.budget = 60;
+        self.run_steps(40.0);
+        let servers = self.cluster.get_servers();
+        let victim = servers[self.random.usize(..servers.len())];
+        let snapshot = self.cluster.network.copy_disk(victim);
+        let max_step_count = [1.0, 3.0, 10.0][self.random.usize(..3)];
+        self.run_steps(max_step_count);
+        let has_power_loss = self.random.bool();
+        for worker in self.cluster.get_workers() {
+            self.cluster.kill_host(worker, Crash::Machine);
+        }
+        for server in servers.into_iter().filter(|&it| has_power_loss && it != victim) {
+            cycle_power(&mut self.cluster, server);
+        }
+        self.cluster.network.resume_server(victim, snapshot.as_ref());
+        self.start_successors();
+        self.cluster.wait_for_recovery();
+    }
+
+    /// The first successor may be paused or killed at any verb.
+    fn start_successors(&mut self) {
+        let first = self.cluster.start_worker();
+        self.cluster.run_verbs(first, self.random.u64(..250));
+        let is_killed = self.random.bool();
+        match is_killed {
+            true => self.cluster.kill_host(first, Crash::Process),
+            false => self.cluster.network.set_host_paused(first, true),
+        }
+        (0..self.worker_count).for_each(|_| _ = self.cluster.start_worker());
+        self.load.budget = 60;
+        self.load.run_for(&mut self.cluster, Duration::from_millis(self.random.u64(..600)));
+        if !is_killed {
+            self.cluster.network.set_host_paused(first, false);
+        }
+        self.load.run_requests(&mut self.cluster, 20);
+    }
+}
+
+/// Returns the cluster after it has passed all checks.
+fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> Cluster {
+    let mut run = Run::new(seed, seeded_bug);
+    (0..LOSSES_PER_SEED).for_each(|_| run.lose_log_suffix());
+    run.cluster.finish();
+    run.cluster
+}
+
+#[test]
+fn a_lost_suffix_is_detected_or_rolled_forward() {
+    let seed_count = std::env::var("FARLEAF_SEED_COUNT").map_or(30, |it| it.parse().unwrap());
+    let mut events =
+        [RequiredEvent::new("old_image_detected"), RequiredEvent::new("commit_rolled_forward")];
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let network = run_seed(seed, None).network;
+        events.iter_mut().for_each(|event| event.observe_network(&network));
+    }
+}
+
+fn search_for_failure(bug: SeededBug) {
+    let has_failed = |seed| catch_unwind(|| drop(run_seed(seed, Some(bug)))).is_err();
+    assert!((0..MAX_SEEDS).any(has_failed), "no seed catches {bug:?}");
+}
+
+#[test]
+fn frames_without_log_positions_lose_data() {
+    search_for_failure(SeededBug("skip-position-records"));
+}
+
+#[test]
+fn a_rollback_after_a_restart_loses_data() {
+    search_for_failure(SeededBug("skip-roll-forward"));
+}
+
+#[test]
+fn two_concurrent_roll_forwards_lose_data() {
+    search_for_failure(SeededBug("roll-forward-without-lock"));
+}
+
+fn create_cluster(capacity_mib: u64, seeded_bug: Option<SeededBug>) -> Cluster {
+    let mut options = create_options(None, capacity_mib);
+    options.network.disk = Some(DiskOptions { sync_time: SYNC_TIME, log_bytes: 1 << 20 });
+    (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    Cluster::new(1, options)
+}
+
+/// Returns the servers with the primary and the backup of the first shard, and the lock word of `node` on the former.
+fn locate_first_shard(cluster: &mut Cluster, node: NodeId) -> ([ServerId; 2], Address) {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let lease = cluster.run_task(async move |fabric| observe(&fabric, &addresses).await.unwrap());
+    let (shard, geometry) = (&lease.configuration.shards[0], lease.configuration.geometry);
+    let servers = [shard.primary, shard.backup].map(|it| ServerId(it.member.into()));
+    (servers, geometry.locate_lock(shard.primary.extent, node))
+}
+
+/// Writes `value`, and returns the disk of `server` as it was before the last step of that commit, which takes two blocks.
+fn copy_disk_before_acknowledgement(
+    cluster: &mut Cluster,
+    writer: HostId,
+    server: ServerId,
+    value: &[u8],
+) -> Option<Image> {
+    let (put, mut snapshots) = (cluster.submit(writer, create_put(b"key", value)), Vec::new());
+    while cluster.is_pending(put) {
+        snapshots.push(cluster.network.copy_disk(server));
+        _ = cluster.run_until(SYNC_TIME / 2, |it| !it.is_pending(put));
+    }
+    snapshots.swap_remove(snapshots.len() - 4)
+}
+
+/// The primary loses an acknowledged write. The removal of its mark is delayed until the next worker has
+/// executed some verbs. Returns for how many of those delays that worker reads the old value.
+fn count_stale_reads_after_late_mark_removal(seeded_bug: Option<SeededBug>) -> usize {
+    let is_stale = |&verb_count: &u64| {
+        let mut cluster = create_cluster(4, seeded_bug);
+        let ([primary, _], _) = locate_first_shard(&mut cluster, ROOT);
+        let writer = cluster.connect_worker();
+        cluster.execute(writer, create_put(b"key", b"old")).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        let snapshot = copy_disk_before_acknowledgement(&mut cluster, writer, primary, b"new");
+        let cut = Cut { host: Some(writer), ..Cut::default() };
+        cluster.network.add_cut(cut);
+        cluster.run_for(Duration::from_millis(110));
+        cluster.kill_host(writer, Crash::Process);
+        cluster.network.resume_server(primary, snapshot.as_ref());
+        let reader = cluster.start_worker();
+        cluster.run_verbs(reader, verb_count);
+        cluster.network.heal_cut(cut);
+        get_value(&mut cluster, reader, b"key").unwrap()[..] == b"old"[..]
+    };
+    (0..100).filter(is_stale).count()
+}
+
+#[test]
+fn a_late_frame_from_before_the_restart_hides_no_loss() {
+    assert_eq!(count_stale_reads_after_late_mark_removal(None), 0);
+    for bug in [SeededBug("roll-forward-without-revocation"), SeededBug("verify-before-revocation")]
+    {
+        assert!(count_stale_reads_after_late_mark_removal(Some(bug)) > 0, "{bug:?}");
+    }
+}
+
+#[test]
+fn a_mark_in_the_extent_of_a_new_backup_is_not_rolled_forward() {
+    for bug in [None, Some(SeededBug("roll-forward-ignores-transfers"))] {
+        let mut cluster = create_cluster(4, bug);
+        let ([primary, backup], lock_address) = locate_first_shard(&mut cluster, ROOT);
+        let writer = cluster.connect_worker();
+        cluster.execute(writer, create_put(b"key", b"value")).unwrap();
+        cluster.network.kill_server(backup);
+        cluster.wait_until(|it| it.network.get_memory(primary).unwrap().get_info().epoch.0 > 1);
+        cluster.kill_host(writer, Crash::Immediate);
+        cluster.run_for(SYNC_TIME * 5);
+        cycle_power(&mut cluster, primary);
+        cluster.network.restart_server(backup);
+        visit_lock_words(&cluster, ROOT, |word| word.store(u64::MAX, Relaxed));
+        let memory = cluster.network.get_memory(primary).unwrap();
+        memory.get_words(lock_address, 8).unwrap()[0].store(12_345, Relaxed);
+        let reader = cluster.connect_worker();
+        let result = cluster.execute(reader, create_get(b"key"));
+        assert_eq!(result == Ok(Response::Value(Some(b"value"[..].into()))), bug.is_none());
+    }
+}
+
+/// A worker dies between the halves of many commits. All servers lose power once a move has copied the old images.
+fn move_shards_with_interrupted_commits(seeded_bug: Option<SeededBug>) {
+    let mut cluster = create_cluster(16, seeded_bug);
+    let (writer, servers) = (cluster.connect_worker(), cluster.get_servers());
+    load_entries(&mut cluster, writer, 0..60_000);
+    cluster.run_for(Duration::from_secs(1));
+    for index in (0..60_000).step_by(500) {
+        cluster.submit(writer, create_put(&create_key(index), &create_value(index + 1)));
+    }
+    let commit_count = cluster.get_statistics(writer).commits;
+    cluster.wait_until(|it| it.get_statistics(writer).commits > commit_count);
+    cluster.kill_host(writer, Crash::Process);
+    let (addresses, new) =
+        (cluster.engine_options.memory_servers.clone(), cluster.network.add_server());
+    let add = async move |fabric| add_server(&fabric, &addresses, &new.get_address()).await;
+    let (command, _) = cluster.network.spawn_task(add);
+    cluster.wait_until(|it| it.network.get_event_count("shard_precopied") >= 6);
+    cluster.kill_host(command, Crash::Process);
+    servers.into_iter().for_each(|server| cycle_power(&mut cluster, server));
+    let reader = cluster.connect_worker();
+    for index in (0..60_000).step_by(500) {
+        get_value(&mut cluster, reader, &create_key(index));
+    }
+    assert!(cluster.network.get_event_count("commit_rolled_forward") > 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_group_on_the_target_of_a_move_is_not_rolled_forward() {
+    move_shards_with_interrupted_commits(None);
+    let bug = SeededBug("roll-forward-ignores-transfers");
+    assert!(catch_unwind(|| move_shards_with_interrupted_commits(Some(bug))).is_err());
+}
