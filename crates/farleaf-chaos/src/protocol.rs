@@ -70,6 +70,7 @@ impl Reply {
             }
             Ok(Response::Deleted(key_count)) => Self::Deleted(key_count),
             Ok(Response::Loaded) => Self::Loaded,
+            Ok(response) => unreachable!("no operation of the workload has {response:?}"),
             Err(error) => Self::Failed {
                 may_have_applied: error.may_have_applied(),
                 message: error.to_string(),

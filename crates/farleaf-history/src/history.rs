@@ -29,14 +29,15 @@ pub struct ScanPage<K> {
 /// The finished operations on an index that started empty. `K` must order as the key bytes do.
 /// Failed reads are not recorded.
 pub struct History<K> {
-    operations: Vec<(K, Operation)>,
+    pub(crate) operations: Vec<(K, Operation)>,
+    pub(crate) batch_count: u32,
     ranges: Vec<RangeOperation<K>>,
     violations: Vec<Violation>,
 }
 
 impl<K> Default for History<K> {
     fn default() -> Self {
-        Self { operations: Vec::new(), ranges: Vec::new(), violations: Vec::new() }
+        Self { operations: Vec::new(), batch_count: 0, ranges: Vec::new(), violations: Vec::new() }
     }
 }
 
@@ -56,7 +57,7 @@ impl<K: Ord + Clone + Debug> History<K> {
         outcome: Outcome,
     ) {
         let requirement = Requirement::from_condition(condition);
-        let effect = value.map_or(Effect::Delete, Effect::Store);
+        let effect = Effect::from_state(value);
         let write = Operation::from_write(interval, requirement, effect, outcome, Origin::Write);
         let operation = match outcome {
             Outcome::NotApplied | Outcome::Unknown | Outcome::Interrupted => write,
@@ -128,6 +129,7 @@ impl<K: Ord + Clone + Debug> History<K> {
     /// Checks the history, and returns at most one violation per key and 100 in all.
     pub fn find_violations(mut self) -> Vec<Violation> {
         self.operations.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        self.synchronize_batches();
         let mut sweep = RangeSweep::new(&self.ranges);
         let mut operations = Vec::new();
         for group in self.operations.chunk_by(|left, right| left.0 == right.0) {

@@ -11,6 +11,9 @@
 //! - A scan page is a read of every key in the range that it covers, absent keys included. The
 //!   reads need not share an instant. This implies the scan promise.
 //! - A range delete is a delete of every key in its range.
+//! - An increment is a write that depends on the state. Counters and amounts must stay below 2^40.
+//! - An atomic batch is one operation on each of its keys. Once one of its values has been read, it has
+//!   taken effect on all of them, even if its outcome was unknown.
 //!
 //! Every key starts absent. Time and memory are near-linear in the number of operations and
 //! scanned entries, provided that the writes of one key have distinct values and that at most about
@@ -28,12 +31,14 @@
 //! assert_eq!(history.find_violations().len(), 1);
 //! ```
 
+mod batches;
 mod history;
 mod linearizability;
 mod operation;
 mod ranges;
 mod requests;
 mod violation;
+mod writes;
 
 pub use history::{History, ScanPage};
 pub use operation::{Condition, Interval, Outcome, ValueId};

@@ -8,7 +8,7 @@
 //! - A value that only one write stores is not replaced while an operation still has to see it.
 //! - Of pending writes that nothing can tell apart, only the one that ends first is tried.
 //! - A write with an unknown outcome is tried only if it enables another operation or is about to
-//!   expire.
+//!   expire. Increments are always tried, since several together may enable one.
 //!
 //! A write *supersedes* the pending writes that returned an unknown outcome before it began: once it
 //! is in the order, they can no longer take effect.
@@ -96,7 +96,26 @@ fn collect_value_uses(operations: &[Operation]) -> FxHashMap<ValueId, ValueUse> 
             }
         }
     }
+    let is_increment = |it: &Operation| matches!(it.effect, Effect::Add(_));
+    if operations.iter().any(|it| is_increment(it) && it.certainty != Certainty::NotApplied) {
+        // Those can store any counter, and more than once.
+        values.iter_mut().filter(|it| it.0.is_counter()).for_each(|it| it.1.store_count += 2);
+    }
     values
+}
+
+/// Returns each write among the `operations` of one key that alone stores a value that was read, and the end
+/// of the first such read.
+pub(crate) fn list_observed_writes(operations: &[Operation]) -> Vec<(Operation, u64)> {
+    let values = collect_value_uses(operations);
+    let find_observation = |write: &Operation| match write.effect {
+        Effect::Store(value) if write.certainty != Certainty::NotApplied => {
+            let usage = values[&value];
+            Some((*write, usage.first_observer_end.filter(|_| usage.store_count == 1)?))
+        }
+        _ => None,
+    };
+    operations.iter().filter_map(find_observation).collect()
 }
 
 fn describe(kind: ViolationKind, operations: &[Operation], culprit: usize) -> Violation {
@@ -213,7 +232,7 @@ impl<'a> Search<'a> {
         let (first_index, first) = self.iterate_pending().next()?;
         let skip = (first.certainty == Certainty::Unknown && !self.is_observed(first))
             .then_some(Move { index: first_index, is_skipped: true });
-        let remaining_observers = match self.state.map(|value| self.values[&value]) {
+        let remaining_observers = match self.state.and_then(|value| self.values.get(&value)) {
             Some(usage) if usage.store_count == 1 => usage.observer_count,
             _ => 0,
         };
@@ -239,6 +258,7 @@ impl<'a> Search<'a> {
             tried_classes.push((class, write.returned_at));
             write.certainty == Certainty::Happened
                 || index == first_index
+                || matches!(write.effect, Effect::Add(_))
                 || self.is_observed(write)
                 || self.enables_another(write)
         });
@@ -255,7 +275,7 @@ impl<'a> Search<'a> {
     /// Returns the effect of `write`, or `None` for all values that no requirement names.
     fn get_effect_class(&self, write: &Operation) -> Option<Effect> {
         match write.effect {
-            Effect::Store(value) if !self.values[&value].is_named => None,
+            Effect::Store(value) if !self.values[&value].is_named && !value.is_counter() => None,
             effect => Some(effect),
         }
     }
@@ -264,6 +284,7 @@ impl<'a> Search<'a> {
         let next_state = write.effect.apply(self.state);
         self.iterate_pending().any(|(_, other)| {
             (other.requirement.accepts(next_state) && !other.requirement.accepts(self.state))
+                || matches!(other.effect, Effect::Add(_))
                 // A range delete that finds no key supersedes nothing.
                 || (other.is_write_in(self.state)
                     && !other.is_write_in(next_state)

@@ -17,10 +17,27 @@ pub struct Interval {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ValueId(pub u64);
 
+/// The identity of 0 as a counter. Those of the other counters are within `MAX_COUNTER` of it.
+const ZERO_ID: u64 = 0xc0de_0000_0000_0000;
+const MAX_COUNTER: i64 = 1 << 40;
+
 impl ValueId {
-    /// Returns the hash of `value`.
+    /// Returns the hash of `value`. A small decimal integer gets an identity that arithmetic works on.
     pub fn from_bytes(value: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(value))
+        match farleaf_tree::parse_integer(value) {
+            Some(number) if (-MAX_COUNTER..MAX_COUNTER).contains(&number) => {
+                Self(ZERO_ID.wrapping_add_signed(number))
+            }
+            _ => Self(xxhash_rust::xxh3::xxh3_64(value)),
+        }
+    }
+
+    pub(crate) fn from_integer(number: i64) -> Self {
+        Self::from_bytes(number.to_string().as_bytes())
+    }
+
+    pub(crate) fn is_counter(self) -> bool {
+        self.0.abs_diff(ZERO_ID) <= MAX_COUNTER as u64
     }
 }
 
@@ -76,6 +93,11 @@ pub(crate) enum Requirement {
     Equals(ValueId),
     AbsentOrDiffers(ValueId),
     PresentAndDiffers(ValueId),
+    /// Absent, or a counter at 0.
+    Zero,
+    /// Absent, or any counter.
+    Counter,
+    NotCounter,
 }
 
 impl Requirement {
@@ -129,6 +151,9 @@ impl Requirement {
             Self::Equals(value) => state == Some(value),
             Self::AbsentOrDiffers(value) => state != Some(value),
             Self::PresentAndDiffers(value) => state.is_some_and(|current| current != value),
+            Self::Zero => state.is_none_or(|current| current.0 == ZERO_ID),
+            Self::Counter => state.is_none_or(ValueId::is_counter),
+            Self::NotCounter => !Self::Counter.accepts(state),
         }
     }
 }
@@ -139,14 +164,38 @@ pub(crate) enum Effect {
     None,
     Delete,
     Store(ValueId),
+    /// An increment whose result is not known.
+    Add(i64),
 }
 
 impl Effect {
+    /// Returns the effect that leaves `state`.
+    pub(crate) fn from_state(state: State) -> Self {
+        state.map_or(Self::Delete, Self::Store)
+    }
+
+    /// Returns the states in which it is possible.
+    pub(crate) fn get_requirement(self) -> Requirement {
+        if let Self::Add(_) = self { Requirement::Counter } else { Requirement::Any }
+    }
+
+    /// Returns the effect of `self` and then `next`.
+    pub(crate) fn combine(self, next: Self) -> Self {
+        match (self, next) {
+            (Self::Add(first), Self::Add(second)) => Self::Add(first.wrapping_add(second)),
+            (Self::Delete | Self::Store(_), _) => Self::from_state(next.apply(self.apply(None))),
+            _ => next,
+        }
+    }
+
     pub(crate) fn apply(self, state: State) -> State {
         match self {
             Self::None => state,
             Self::Delete => None,
             Self::Store(value) => Some(value),
+            Self::Add(amount) => {
+                Some(ValueId(state.map_or(ZERO_ID, |it| it.0).wrapping_add_signed(amount)))
+            }
         }
     }
 }
@@ -168,6 +217,8 @@ pub(crate) enum Origin {
     /// The index of the scan among the range operations.
     Scan(u32),
     DeleteRange,
+    /// The operations with this index take effect together.
+    Batch(u32),
 }
 
 /// One atomic step on one key.

@@ -79,7 +79,7 @@ impl<'a, K: Ord> RangeSweep<'a, K> {
     pub(crate) fn add_operations(&mut self, key: &K, operations: &mut Vec<Operation>) {
         self.advance_to(key);
         let stores = operations.iter().filter(|operation| {
-            matches!(operation.effect, Effect::Store(_))
+            matches!(operation.effect, Effect::Store(_) | Effect::Add(_))
                 && operation.certainty != Certainty::NotApplied
         });
         let Some((first_store_start, last_store_end)) = stores

@@ -5,8 +5,11 @@ use std::fmt::Debug;
 use farleaf_tree::{Cause, Entries, Error, KeyRange, Request, Response, Write};
 
 use crate::history::{History, ScanPage};
-use crate::operation::{Condition, Interval, Outcome, ValueId};
+use crate::operation::{
+    Condition, Effect, Interval, Operation, Origin, Outcome, Requirement, ValueId,
+};
 use crate::violation::ViolationKind;
+use crate::writes::{convert_write, interpret_result};
 
 impl<K: Ord + Clone + Debug> History<K> {
     /// Records `request` with the `result` that it returned. `convert_key` must preserve the order
@@ -55,10 +58,21 @@ impl<K: Ord + Clone + Debug> History<K> {
                 let value = value.as_deref().map(ValueId::from_bytes);
                 self.record_get(interval, convert_key(key), value);
             }
-            (Request::Write(write), _) if is_valid_result(write, result) => {
-                let value = write.value.as_deref().map(ValueId::from_bytes);
-                let condition = convert_condition(&write.condition);
-                self.record_write(interval, convert_key(&write.key), value, condition, outcome);
+            (Request::Write(write), _)
+                if is_failure(result) || interpret_result(write, result).is_some() =>
+            {
+                self.record_single_write(
+                    interval,
+                    convert_key(&write.key),
+                    write,
+                    (result, outcome),
+                );
+            }
+            (Request::Batch(batch), Ok(Response::Batch(outcome))) => {
+                self.record_batch(interval, (batch, outcome), convert_key);
+            }
+            (Request::Batch(batch), Err(_)) => {
+                self.record_failed_batch(interval, (batch, outcome), convert_key);
             }
             (Request::Scan { range, reverse, limit }, Ok(Response::Page { entries, is_last })) => {
                 if entries.len() > *limit {
@@ -83,6 +97,39 @@ impl<K: Ord + Clone + Debug> History<K> {
             }
         }
     }
+
+    fn record_single_write(
+        &mut self,
+        interval: Interval,
+        key: K,
+        write: &Write,
+        (result, outcome): (&Result<Response, Error>, Outcome),
+    ) {
+        let (condition, effect) = convert_write(write);
+        let Effect::Add(_) = effect else {
+            return self.record_write(interval, key, effect.apply(None), condition, outcome);
+        };
+        let operation = match interpret_result(write, result) {
+            Some((requirement, effect)) => Operation {
+                requirement,
+                effect,
+                ..Operation::from_read(interval, None, Origin::Write)
+            },
+            None => Operation::from_write(
+                interval,
+                Requirement::Counter,
+                effect,
+                outcome,
+                Origin::Write,
+            ),
+        };
+        self.operations.push((key, operation));
+    }
+}
+
+/// Returns whether `result` is an error that does not depend on the value of the key.
+fn is_failure(result: &Result<Response, Error>) -> bool {
+    result.as_ref().is_err_and(|error| !matches!(error, Error::NotInteger | Error::Overflow))
 }
 
 fn convert_result(result: &Result<Response, Error>) -> Outcome {
@@ -95,25 +142,5 @@ fn convert_result(result: &Result<Response, Error>) -> Outcome {
         Ok(_) => Outcome::Written { applied: true, existed: None, previous: None },
         Err(error) if error.may_have_applied() => Outcome::Unknown,
         Err(_) => Outcome::NotApplied,
-    }
-}
-
-/// Returns whether `result` has the type that answers `write`, and the previous value if and only
-/// if it is due.
-fn is_valid_result(write: &Write, result: &Result<Response, Error>) -> bool {
-    match result {
-        Ok(Response::Written { existed, previous, .. }) => {
-            previous.is_some() == (*existed && write.return_previous)
-        }
-        other => other.is_err(),
-    }
-}
-
-fn convert_condition(condition: &farleaf_tree::Condition) -> Condition {
-    match condition {
-        farleaf_tree::Condition::Always => Condition::Always,
-        farleaf_tree::Condition::Absent => Condition::Absent,
-        farleaf_tree::Condition::Present => Condition::Present,
-        farleaf_tree::Condition::Equals(value) => Condition::Equals(ValueId::from_bytes(value)),
     }
 }

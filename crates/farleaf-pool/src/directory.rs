@@ -116,7 +116,7 @@ impl Directory {
 
     /// As [`Directory::is_live`], for a lease that was open on every member before this call and
     /// may be newer than the last listing.
-    pub(crate) async fn check_live(&self, id: LeaseId) -> bool {
+    pub async fn check_live(&self, id: LeaseId) -> bool {
         if !self.has_ended(id) {
             self.find_slot(self.get_own_home(), id).await;
         }

@@ -261,6 +261,8 @@ fn write_response(encoder: &mut Encoder<'_>, response: &Response, source: Source
         Response::Written { applied: true, .. } | Response::Loaded => encoder.write_status("OK"),
         Response::Written { applied: false, .. } => encoder.write_optional_bulk(None),
         Response::Page { entries, is_last } => write_page(encoder, entries, *is_last),
+        Response::Counter(sum) => encoder.write_integer(*sum),
+        Response::Batch(_) => unreachable!("no command runs a batch"),
         Response::Deleted(count) => encoder.write_integer(count.cast_signed()),
     }
 }

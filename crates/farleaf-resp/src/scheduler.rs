@@ -305,7 +305,7 @@ impl Scheduler {
                 self.add_range(sequence, range, true);
                 OperationKind::DeleteRange
             }
-            Request::Load(_) => unreachable!("no command loads entries"),
+            Request::Load(_) | Request::Batch(_) => unreachable!("no command runs {request:?}"),
         };
         self.reserved_bytes += reserved_bytes;
         self.operations.push_back(Operation {

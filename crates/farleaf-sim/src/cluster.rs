@@ -17,6 +17,7 @@ use farleaf_tree::{
 use futures::channel::oneshot;
 
 use crate::network::{Crash, HostId, Network, NetworkOptions, ServerId};
+use crate::workload::atomic::check_audit;
 
 /// A wait that takes this long is stuck.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -109,6 +110,7 @@ pub struct Cluster {
     /// The virtual time, made strictly increasing.
     last_stamp: u64,
     counts: OutcomeCounts,
+    pub(crate) has_submitted_batch: bool,
 }
 
 impl Cluster {
@@ -132,6 +134,7 @@ impl Cluster {
             history: History::default(),
             last_stamp: 0,
             counts: OutcomeCounts::default(),
+            has_submitted_batch: false,
         }
     }
 
@@ -240,6 +243,7 @@ impl Cluster {
     pub fn submit(&mut self, worker: HostId, request: Request) -> u64 {
         let tag = self.take_stamp();
         tracing::debug!(?worker, tag, "submitting {:.400}", format!("{request:x?}"));
+        self.has_submitted_batch |= matches!(request, Request::Batch(_));
         let state = self.workers.get_mut(&worker).expect("the worker runs");
         state.commands.requests.borrow_mut().push((tag, request.clone()));
         state.pending_count += 1;
@@ -376,6 +380,7 @@ impl Cluster {
             Err(error) if error.may_have_applied() => self.counts.unknown += 1,
             Err(_) => self.counts.not_applied += 1,
         }
+        check_audit(&pending.request, &completion.result);
         let interval = Interval { start: pending.start, end };
         self.history.record_request(
             interval,

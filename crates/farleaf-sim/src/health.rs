@@ -111,15 +111,25 @@ impl Cluster {
         let reader = self.connect_worker();
         self.wait_for_recovery();
         self.wait_for_released_leases();
+        if self.has_submitted_batch {
+            // A reader has the batches of ended leases settled, without waiting for that.
+            self.scan_all(reader);
+            self.run_for(2 * LOCK_RECOVERY_TIME);
+        }
         let entry_count = self.scan_all(reader).len();
         self.check_history();
         loop {
             self.close_workers();
             let report = self.check_pool();
             assert!(report.ok && report.unverified_findings == 0, "check: {report:?}");
-            assert_eq!(report.entries, entry_count as u64, "check and the final scan disagree");
-            // A split or a merge that needs a node cannot finish in a full pool.
+            // A split, a merge or the settlement of a batch that needs a node cannot finish in a full pool.
             let was_full = self.network.get_event_count("pool_full") > 0;
+            assert!(was_full || report.batch_keys == 0, "a batch is never settled: {report:?}");
+            assert!(
+                (report.entries - report.batch_keys..=report.entries)
+                    .contains(&(entry_count as u64)),
+                "check and the final scan of {entry_count} entries disagree: {report:?}"
+            );
             let residue = report.locked_nodes + report.leaked_nodes + report.spare_nodes;
             if residue == 0
                 && (was_full || report.unfinished_splits + report.unfinished_merges == 0)

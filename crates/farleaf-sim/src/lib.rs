@@ -52,6 +52,7 @@ pub use required_event::RequiredEvent;
 pub use run::{RunReport, run_seed};
 pub use runner::WorkloadRunner;
 pub use scale::{PhaseCost, run_at_scale};
+pub use workload::atomic::AtomicShape;
 pub use workload::{KeyOrder, Workload, WorkloadShape};
 
 /// It is here so that the tests get it too (journal/simulated-costs.md).

@@ -12,7 +12,8 @@ use crate::workload::{KeyOrder, Workload, WorkloadShape};
 
 /// Submits requests as long as it has a budget, to random workers that have room.
 pub struct Load {
-    workload: Workload,
+    /// The source of the requests.
+    pub workload: Workload,
     random: Rng,
     /// A worker gets no request while it has this many pending.
     pub concurrency: usize,

@@ -13,6 +13,7 @@ use crate::health::LOCK_RECOVERY_TIME;
 use crate::load::Load;
 use crate::plan::Plan;
 use crate::requests::create_delete;
+use crate::workload::atomic::AtomicShape;
 use crate::workload::choose;
 
 use FaultClass::{Compute, Membership, Memory, Restart};
@@ -68,7 +69,11 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
     let mut plan = Plan::generate(&mut random);
     plan.cluster.network.seeded_bug = seeded_bug;
-    tracing::info!("{plan:?}");
+    let atomic_shape = AtomicShape::generate(
+        &mut Rng::with_seed(!random.get_seed()),
+        plan.worker_count * plan.concurrency,
+    );
+    tracing::info!("{plan:?}, {atomic_shape:?}");
     let mut run = Run {
         cluster: Cluster::new(random.u64(..), plan.cluster.clone()),
         load: Load::new(plan.workload.clone(), plan.concurrency, random.fork()),
@@ -79,6 +84,7 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         eviction_window: None,
     };
     run.load.overwrites_unknown_outcomes = true;
+    run.load.workload.atomic_shape = atomic_shape;
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
     plan.noise.apply(&mut run.cluster, &mut run.random);
     if let Some(free_value_count) = plan.free_value_count {
@@ -93,6 +99,9 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     // A link that cannot carry the load is a fault too: requests may time out on it.
     run.cluster.network.options.server_link = None;
     run.check_liveness(plan.cluster.engine.timeout);
+    if atomic_shape.transfer_percent > 0 {
+        run.cluster.submit(run.cluster.get_workers()[0], atomic_shape.create_audit());
+    }
     run.cluster.finish();
     let network = &run.cluster.network;
     RunReport {
@@ -268,11 +277,16 @@ impl Run {
         self.load.completions.clear();
         self.load.run_requests(&mut self.cluster, FINAL_REQUESTS);
         // On a slow network, a contended request can exceed a short timeout without any fault.
-        let may_time_out = timeout < 4000 * self.cluster.network.options.get_write_time();
+        // A batch blocks its keys for five writes in a row.
+        let step_count = if self.load.workload.atomic_shape.has_batches() { 5 } else { 1 };
+        let may_time_out =
+            timeout < 4000 * step_count * self.cluster.network.options.get_write_time();
         let mut timeout_count = 0;
         for completion in &self.load.completions {
             match completion.result {
-                Ok(_) | Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull)) => {}
+                Ok(_)
+                | Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull) | Error::NotInteger) => {
+                }
                 Err(
                     Error::NotApplied(Cause::Timeout)
                     | Error::OutcomeUnknown(Cause::Timeout)

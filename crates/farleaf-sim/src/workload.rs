@@ -1,5 +1,7 @@
 //! Random requests in the patterns that stress a tree differently.
 
+pub(crate) mod atomic;
+
 use std::ops::{Bound, RangeBounds};
 
 use farleaf_tree::{
@@ -7,6 +9,8 @@ use farleaf_tree::{
 };
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
+
+use self::atomic::AtomicShape;
 
 /// The sequence number of the first ascending or descending key.
 const FIRST_SEQUENCE: u32 = 1 << 16;
@@ -81,6 +85,8 @@ pub(crate) fn choose<T: Copy>(random: &mut Rng, options: &[T]) -> T {
 /// A source of requests. Nearly every value that it writes is unique.
 pub struct Workload {
     shape: WorkloadShape,
+    /// Its increments and batches. By default it has none.
+    pub atomic_shape: AtomicShape,
     random: Rng,
     /// The number of sequential keys written so far, by partition.
     key_counts: Vec<u32>,
@@ -92,11 +98,15 @@ impl Workload {
     /// Creates a workload that draws from `random`.
     pub fn new(shape: WorkloadShape, random: Rng) -> Self {
         let key_counts = vec![0; shape.partition_count.into()];
-        Self { shape, random, key_counts, last_values: FxHashMap::default() }
+        let (atomic_shape, last_values) = Default::default();
+        Self { shape, atomic_shape, random, key_counts, last_values }
     }
 
     /// Returns the next request.
     pub fn generate_request(&mut self) -> Request {
+        if let Some(request) = self.generate_atomic_request() {
+            return request;
+        }
         let partition = self.random.u8(..self.shape.partition_count);
         let mut draw = self.random.u32(..self.shape.weights.iter().sum::<u32>());
         let kind = self.shape.weights.iter().position(|&weight| {
@@ -113,15 +123,20 @@ impl Workload {
             },
             Some(2) => self.generate_write(partition, false),
             Some(3) => self.generate_write(partition, true),
-            Some(4) => Request::DeleteRange(self.generate_range(partition, 12)),
+            Some(4) => {
+                let range = self.generate_range(partition, 12);
+                Request::DeleteRange(self.atomic_shape.exclude_protected_keys(range))
+            }
             _ => Request::Load(self.generate_load(partition)),
         }
     }
 
-    /// Returns an unconditional store or delete of one of the keys that `request` writes.
+    /// Returns an unconditional store or delete of one of the keys that `request` writes. A key that only
+    /// increments may change is incremented by 0.
     pub fn generate_overwrite(&mut self, request: &Request) -> Option<Request> {
         let key = match request {
             Request::Write(write) => write.key.clone(),
+            Request::Batch(batch) => self.random.choice(batch.get_operations())?.get_key().clone(),
             Request::Load(entries) => entries.get_key(self.random.choice(0..entries.len())?).into(),
             Request::DeleteRange(range) => {
                 let partition = self.random.u8(..self.shape.partition_count);
@@ -130,6 +145,9 @@ impl Workload {
             }
             Request::Get(_) | Request::Scan { .. } => return None,
         };
+        if self.atomic_shape.is_protected(&key) {
+            return Some(Request::Write(Write::for_increment(key, 0)));
+        }
         let value = (self.random.u8(..4) != 0).then(|| self.generate_value());
         let (condition, return_previous) = (Condition::Always, self.random.bool());
         Some(Request::Write(Write { key, value, condition, return_previous }))

@@ -14,8 +14,9 @@ use crate::link_queues::LinkQueues;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
 use crate::pending::{PendingTable, RequestId};
-use crate::request::Cause;
+use crate::request::{Bytes, Cause};
 use crate::statistics::Statistics;
+use crate::work_queue::WorkQueue;
 
 /// What a worker keeps from one session to the next.
 pub(crate) struct WorkerState {
@@ -52,8 +53,11 @@ pub(crate) struct Context {
     /// Until then, the backlog of many workers from before a new epoch is on its way.
     pub(crate) resuming_until: Cell<Timestamp>,
     /// The writes that the `Writer` retries once claimed nodes have been returned.
-    refused_writes: RefCell<Vec<RequestId>>,
-    write_refused: Notify,
+    pub(crate) refused_writes: WorkQueue<RequestId>,
+    /// The writes that have met the envelope of a batch.
+    pub(crate) blocked_writes: WorkQueue<RequestId>,
+    /// The keys on which a reader has met the envelope of an ended lease.
+    pub(crate) abandoned_keys: WorkQueue<Bytes>,
     is_aborted: Cell<bool>,
     aborted: Notify,
 }
@@ -70,23 +74,12 @@ impl Context {
             is_closing: false.into(),
             awaits_proxy: false.into(),
             resuming_until: Cell::default(),
-            refused_writes: RefCell::default(),
-            write_refused: Notify::default(),
+            refused_writes: WorkQueue::new(),
+            blocked_writes: WorkQueue::new(),
+            abandoned_keys: WorkQueue::new(),
             is_aborted: false.into(),
             aborted: Notify::default(),
         })
-    }
-
-    #[cold]
-    pub(crate) fn add_refused_write(&self, id: RequestId) {
-        self.refused_writes.borrow_mut().push(id);
-        self.write_refused.notify_all();
-    }
-
-    /// Waits for [`Context::add_refused_write`], and removes those writes.
-    pub(crate) async fn wait_for_refused_writes(&self) -> Vec<RequestId> {
-        self.write_refused.wait_until(|| !self.refused_writes.borrow().is_empty()).await;
-        self.refused_writes.take()
     }
 
     /// Has the session ended like a failed one. Its tasks may run until then.

@@ -81,6 +81,7 @@ impl RunningSession {
             let ids = lookups.drain(..).map(|lookup| pending.attach_lookup(lookup));
             ids.for_each(|id| waiting.push_request(Lane::Read, id));
         }
+        pending.take_resumed_writes().into_iter().for_each(|id| waiting.push_urgent_write(id));
         let accepts_writes = self.supervisor.accepts_writes()
             && !self.control.awaits_rejoins.get()
             && !self.layers.awaits_proxy.get();
@@ -201,7 +202,7 @@ impl Engine {
             && request.is_delete()
         {
             // Refusals can overload the worker, and only deletes end them.
-            self.waiting.push_urgent_delete(pending.add_request(tag, request, started_at));
+            self.waiting.push_urgent_write(pending.add_request(tag, request, started_at));
         } else {
             let lane = Lane::for_request(&request);
             self.waiting.push_request(lane, pending.add_request(tag, request, started_at));
@@ -357,6 +358,10 @@ impl Engine {
             Phase::Running(session) => {
                 let (layers, pending) = (&session.layers, &self.worker.pending);
                 layers.receive_replies(context);
+                if pending.has_steps() {
+                    // Their tasks then start the next steps in this poll.
+                    pending.flush_results();
+                }
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
@@ -371,6 +376,9 @@ impl Engine {
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
                 layers.flush_messages(context);
+                if pending.has_resumed_writes() {
+                    context.waker().wake_by_ref();
+                }
                 if self.fabric.is_time_slice_expired() {
                     // The task that sends the heartbeats may wait behind many more slices.
                     session.lease.links.iter().for_each(|link| _ = link.ping());
@@ -497,7 +505,9 @@ fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
             if let Ok(lost_ranges) = worker.loss_record.load_ranges(&lease).await {
                 let (access, phase) = (worker.options.restore, lease.configuration.restore.phase);
                 let lost_ranges = lost_ranges.filter(|_| !access.enters_lost_ranges);
-                worker.pending.set_refusals(lost_ranges, phase.get_owner() != access.owner);
+                let (awaits_restore, level) =
+                    (phase.get_owner() != access.owner, lease.configuration.level);
+                worker.pending.set_refusals(lost_ranges, awaits_restore, level);
                 return lease;
             }
             lease.release().await;

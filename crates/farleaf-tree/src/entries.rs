@@ -40,7 +40,7 @@ struct Slot {
     is_reference: bool,
 }
 
-/// A stored value: the bytes of the user, or a reference to the overflow nodes that hold them.
+/// A stored value: the bytes of the user, or else a reference to overflow nodes or the envelope of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct StoredValue<'a> {
     pub(crate) bytes: &'a [u8],
@@ -50,6 +50,52 @@ pub(crate) struct StoredValue<'a> {
 impl<'a> StoredValue<'a> {
     pub(crate) fn from_inline(bytes: &'a [u8]) -> Self {
         Self { bytes, is_reference: false }
+    }
+}
+
+/// A [`StoredValue`] that owns its bytes.
+#[derive(Default)]
+pub(crate) struct OwnedValue {
+    pub(crate) bytes: Vec<u8>,
+    is_reference: bool,
+}
+
+impl OwnedValue {
+    pub(crate) fn from_stored(StoredValue { bytes, is_reference }: StoredValue<'_>) -> Self {
+        Self { bytes: bytes.to_vec(), is_reference }
+    }
+
+    pub(crate) fn as_stored(&self) -> StoredValue<'_> {
+        StoredValue { bytes: &self.bytes, is_reference: self.is_reference }
+    }
+}
+
+/// What a write does to the value of its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effect<'a> {
+    /// Its condition has failed, so it counts as a read.
+    None,
+    Store(&'a [u8]),
+    /// The key may be absent already.
+    Remove,
+}
+
+impl<'a> Effect<'a> {
+    /// Returns the effect that leaves the key with `value`.
+    #[inline]
+    pub(crate) fn for_value(value: Option<&'a [u8]>) -> Self {
+        value.map_or(Self::Remove, Self::Store)
+    }
+
+    #[inline]
+    pub(crate) fn is_applied(self) -> bool {
+        self != Self::None
+    }
+
+    /// Returns the value that it stores.
+    #[inline]
+    pub(crate) fn get_value(self) -> Option<&'a [u8]> {
+        if let Self::Store(value) = self { Some(value) } else { None }
     }
 }
 

@@ -5,7 +5,10 @@
 use std::cmp::Ordering;
 use std::ops::Deref;
 
-use crate::request::Bytes;
+use smallvec::SmallVec;
+
+/// A byte string that needs no allocation up to 24 bytes. Create one with `Bytes::from_slice`.
+pub type Bytes = SmallVec<[u8; 24]>;
 
 /// A key this close to the low fence, as a share of the range, is in the last leaf of an ascending
 /// run: the high fence of such a leaf is far beyond its entries.

@@ -11,6 +11,7 @@
 //! | `Delegator`, `Responder` | The two sides of the mailbox protocol |
 //! | `Writer` | The route of a write, and the queue of each leaf |
 //! | `Reader` | Lookups and scans |
+//! | `batch` | Atomic batches, and the writes that they block |
 //! | `maintenance` | Loads, range deletes, compaction and repair |
 
 use std::rc::Rc;
@@ -21,6 +22,7 @@ use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Inbox, Outbox, Session};
 
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
+use crate::batch::{BatchOwner, BlockedWrites, Settler};
 use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{
     Balancer, Delegator, HolderMonitor, ProgressReporter, ProxySelector, Responder,
@@ -55,6 +57,7 @@ pub(crate) struct Layers {
     structure: Rc<Structure>,
     responder: Rc<Responder>,
     writer: Rc<Writer>,
+    batch_owner: Rc<BatchOwner>,
     range_deleter: Rc<RangeDeleter>,
 }
 
@@ -115,6 +118,9 @@ impl Layers {
             responder.clone(),
         );
         let reader = Reader::new(context.clone(), routes.clone(), writer.clone());
+        let settler = Settler::new(context.clone(), reader.get_envelope_reader());
+        BlockedWrites::start(context.clone(), settler.clone());
+        let batch_owner = BatchOwner::new(context.clone(), settler);
         let compactor = Compactor::start(context.clone(), structure.clone());
         TreeRepairer::start(
             context.clone(),
@@ -144,6 +150,7 @@ impl Layers {
             structure,
             responder,
             writer,
+            batch_owner,
             range_deleter,
         })
     }
@@ -204,6 +211,10 @@ impl Layers {
                 drop(request);
                 self.writer.start_write(id);
             }
+            Request::Batch(_) => {
+                drop(request);
+                self.batch_owner.start_batch(id);
+            }
             Request::Scan { range, reverse, limit } => {
                 let (span, is_reverse, limit) = (range.to_span(), *reverse, *limit);
                 drop(request);
@@ -231,6 +242,7 @@ impl Layers {
     /// Gives up every lock and claim, and answers every request that was read. No request may be running.
     /// Returns whether the lease may be released at once.
     pub(crate) async fn close(&self) -> bool {
+        self.batch_owner.wait_until_idle().await;
         self.fabric
             .run_with_timeout(COMPACTION_TIMEOUT, self.locks.compactions.wait_until_idle())
             .await;

@@ -5,6 +5,7 @@
 
 mod admission;
 mod backlog;
+mod batch;
 mod cache;
 mod check;
 mod compaction_queue;
@@ -36,6 +37,7 @@ mod setup;
 mod slot_table;
 mod statistics;
 mod structure;
+mod work_queue;
 mod write;
 mod write_order;
 
@@ -52,3 +54,4 @@ pub use restore::{KeyRangeSet, PoolHistory, RestoreAccess, read_pool_history};
 pub use salvage::{RecoveryOptions, RecoveryReport, recover_pool};
 pub use setup::format_pool;
 pub use statistics::Statistics;
+pub use write::parse_integer;

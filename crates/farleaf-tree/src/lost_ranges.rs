@@ -62,6 +62,9 @@ impl LostRanges {
         match request {
             Request::Get(key) => self.contains_key(key),
             Request::Write(write) => self.contains_key(&write.key),
+            Request::Batch(batch) => {
+                batch.get_operations().iter().any(|it| self.contains_key(it.get_key()))
+            }
             Request::Scan { .. } => false,
             Request::DeleteRange(range) => {
                 range.to_span().is_some_and(|span| !self.find_overlapping(&span).is_empty())

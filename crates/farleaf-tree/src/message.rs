@@ -8,13 +8,14 @@ use std::time::Duration;
 use farleaf_fabric::LeaseId;
 use farleaf_pool::layout::Pointer;
 
+use crate::format::envelope::{Envelope, MAX_ENVELOPE_BYTES, push_batch_id, take_batch_id};
 use crate::format::varint::{push_string, push_varint, take_string, take_varint};
 use crate::key::copy_bytes;
-use crate::operation::{Action, OperationResult, Redirect};
-use crate::request::{Bytes, Condition, MAX_KEY_BYTES, MAX_VALUE_BYTES, Span, Write};
+use crate::operation::{Action, OperationResult, Redirect, Rejection};
+use crate::request::{BatchStep, Bytes, Condition, MAX_KEY_BYTES, MAX_VALUE_BYTES, Span, Write};
 
 /// No message is longer, so more bytes than this that do not decode are invalid.
-pub(crate) const MAX_MESSAGE_BYTES: usize = 2 * MAX_VALUE_BYTES + MAX_KEY_BYTES + 64;
+pub(crate) const MAX_MESSAGE_BYTES: usize = MAX_ENVELOPE_BYTES + MAX_KEY_BYTES + 64;
 /// A fence can be one byte longer than a key.
 const MAX_FENCE_BYTES: usize = MAX_KEY_BYTES + 1;
 /// The lateness of one tick is a sum over the writes that one sender has pending.
@@ -30,6 +31,16 @@ const STATUS: u8 = 5;
 const READ_VALUE: u8 = 6;
 const RANGE_QUERY: u8 = 7;
 
+/// The kind of a write and the code of its condition. Those of format level 4 share the kind of `READ_VALUE`.
+const CONDITION_MASK: u8 = KIND_MASK | 3 << 3;
+const ALWAYS: u8 = WRITE;
+const ABSENT: u8 = WRITE | 1 << 3;
+const PRESENT: u8 = WRITE | 2 << 3;
+const EQUALS: u8 = WRITE | 3 << 3;
+const INCREMENT: u8 = READ_VALUE | 1 << 3;
+const PREPARE: u8 = READ_VALUE | 2 << 3;
+const REPLACE: u8 = READ_VALUE | 3 << 3;
+
 /// The kinds of an answer. The four before these are the flags of a write.
 const BLOCK: u8 = 4;
 const NO_WRITABLE_NODE: u8 = 5;
@@ -38,6 +49,11 @@ const TICK: u8 = 7;
 const RANGE: u8 = TICK | 1 << 5;
 const NAMES_HOLDER: u8 = 8;
 const NODES_CLAIMED: u8 = 8;
+/// These share the kinds of the flags of a write.
+const SUM: u8 = 8;
+const BLOCKED: u8 = 9;
+const NOT_INTEGER: u8 = 10;
+const OVERFLOW: u8 = 11;
 /// The top bits of the tag of an answer hold its step, or this if a varint does.
 const LONG_STEP: u8 = 7;
 
@@ -89,22 +105,62 @@ pub(crate) enum AnswerMessage {
 pub(crate) fn encode_write(stream: &mut Vec<u8>, write: &Write, is_redirected: bool) {
     let Write { key, value, condition, return_previous } = write;
     let condition_code = match condition {
-        Condition::Always => 0,
-        Condition::Absent => 1,
-        Condition::Present => 2,
-        Condition::Equals(_) => 3,
+        Condition::Always => ALWAYS,
+        Condition::Absent => ABSENT,
+        Condition::Present => PRESENT,
+        Condition::Equals(_) => EQUALS,
+        Condition::Increment(_) => INCREMENT,
+        Condition::BatchStep(BatchStep::Prepare) => PREPARE,
+        Condition::BatchStep(BatchStep::Replace { .. }) => REPLACE,
     };
     let flags = u8::from(value.is_some()) << 5
         | u8::from(*return_previous) << 6
         | u8::from(is_redirected) << 7;
-    stream.push(WRITE | condition_code << 3 | flags);
+    stream.push(condition_code | flags);
     push_string(stream, key);
     if let Some(value) = value {
         push_string(stream, value);
     }
-    if let Condition::Equals(expected) = condition {
-        push_string(stream, expected);
+    match *condition {
+        Condition::Equals(ref expected) => push_string(stream, expected),
+        Condition::Increment(amount) => push_signed(stream, amount),
+        Condition::BatchStep(BatchStep::Replace { id, is_committed, is_envelope }) => {
+            stream.push(u8::from(is_committed) | u8::from(is_envelope) << 1);
+            push_batch_id(stream, id);
+        }
+        _ => {}
     }
+}
+
+#[inline]
+fn decode_write(tag: u8, stream: &mut &[u8]) -> Option<Write> {
+    let key = copy_bytes(take_string(stream)?);
+    let value = if tag >> 5 & 1 == 1 { Some(copy_bytes(take_string(stream)?)) } else { None };
+    let condition = match tag & CONDITION_MASK {
+        ALWAYS => Condition::Always,
+        ABSENT => Condition::Absent,
+        PRESENT => Condition::Present,
+        EQUALS => Condition::Equals(take_string(stream)?.into()),
+        INCREMENT => Condition::Increment(take_signed(stream)?),
+        PREPARE => Condition::BatchStep(BatchStep::Prepare),
+        _ => {
+            let (flags, id) = (*stream.split_off_first()?, take_batch_id(stream)?);
+            let (is_committed, is_envelope) = (flags & 1 != 0, flags & 2 != 0);
+            Condition::BatchStep(BatchStep::Replace { id, is_committed, is_envelope })
+        }
+    };
+    Some(Write { key, value, condition, return_previous: tag >> 6 & 1 == 1 })
+}
+
+#[inline]
+fn is_valid_write(write: &Write) -> bool {
+    let Condition::BatchStep(_) = write.condition else { return write.validate().is_ok() };
+    let value = write.value.as_deref().unwrap_or_default();
+    write.key.len() <= MAX_KEY_BYTES
+        && match write.stores_envelope() {
+            true => value.len() <= MAX_ENVELOPE_BYTES && Envelope::decode(value).is_some(),
+            false => value.len() <= MAX_VALUE_BYTES,
+        }
 }
 
 pub(crate) fn encode_action(stream: &mut Vec<u8>, action: &Action, is_redirected: bool) {
@@ -130,6 +186,15 @@ fn take_number(stream: &mut &[u8]) -> Option<u64> {
     take_varint(stream).map(|number| number as u64)
 }
 
+/// Appends `number` in the zigzag encoding.
+fn push_signed(stream: &mut Vec<u8>, number: i64) {
+    push_varint(stream, (number << 1 ^ number >> 63) as usize);
+}
+
+fn take_signed(stream: &mut &[u8]) -> Option<i64> {
+    take_number(stream).map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))
+}
+
 fn take_word(stream: &mut &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(*stream.split_off(..8)?.first_chunk()?))
 }
@@ -151,15 +216,7 @@ impl RequestMessage {
     #[inline]
     pub(crate) fn is_valid(&self) -> bool {
         match self {
-            Self::Operation { action: Action::Write(write), .. } => {
-                let expected_length = match &write.condition {
-                    Condition::Equals(expected) => expected.len(),
-                    _ => 0,
-                };
-                let value_length = write.value.as_ref().map_or(0, |value| value.len());
-                write.key.len() <= MAX_KEY_BYTES
-                    && value_length.max(expected_length) <= MAX_VALUE_BYTES
-            }
+            Self::Operation { action: Action::Write(write), .. } => is_valid_write(write),
             Self::Operation {
                 action: Action::Read { key, .. } | Action::ReadValue(key), ..
             }
@@ -197,18 +254,10 @@ impl RequestMessage {
         let tag = *stream.split_off_first()?;
         let has_bit = |bit: u8| tag >> bit & 1 == 1;
         Some(match tag & KIND_MASK {
-            WRITE => {
-                let key = copy_bytes(take_string(stream)?);
-                let value = if has_bit(5) { Some(copy_bytes(take_string(stream)?)) } else { None };
-                let condition = match tag >> 3 & 3 {
-                    0 => Condition::Always,
-                    1 => Condition::Absent,
-                    2 => Condition::Present,
-                    _ => Condition::Equals(take_string(stream)?.into()),
-                };
-                let write = Write { key, value, condition, return_previous: has_bit(6) };
-                Self::Operation { action: Action::Write(write), is_redirected: has_bit(7) }
-            }
+            WRITE | READ_VALUE if tag & CONDITION_MASK != READ_VALUE => Self::Operation {
+                action: Action::Write(decode_write(tag, stream)?),
+                is_redirected: has_bit(7),
+            },
             READ => {
                 let key = copy_bytes(take_string(stream)?);
                 // A reader that asks has failed to catch up, so the receiver takes the lock for it.
@@ -272,6 +321,10 @@ impl AnswerMessage {
             OperationResult::Written { applied, existed, previous } => {
                 (u8::from(*applied) | u8::from(*existed) << 1, previous.as_deref())
             }
+            OperationResult::Sum(_) => (SUM, None),
+            OperationResult::Rejected(Rejection::Blocked) => (BLOCKED, None),
+            OperationResult::Rejected(Rejection::NotInteger) => (NOT_INTEGER, None),
+            OperationResult::Rejected(Rejection::Overflow) => (OVERFLOW, None),
             OperationResult::Block(block) => (BLOCK, Some(&block[..])),
             OperationResult::NoWritableNode => (NO_WRITABLE_NODE, None),
             OperationResult::NodesClaimed => (NO_WRITABLE_NODE | NODES_CLAIMED, None),
@@ -288,7 +341,10 @@ impl AnswerMessage {
         let short_step = (step.wrapping_sub(1) as u64).min(LONG_STEP.into()) as u8;
         stream.push(kind | u8::from(payload.is_some()) << 4 | short_step << 5);
         if short_step == LONG_STEP {
-            push_varint(stream, (step << 1 ^ step >> 63) as usize);
+            push_signed(stream, step);
+        }
+        if let OperationResult::Sum(sum) = *result {
+            push_signed(stream, sum);
         }
         if let Some(payload) = payload {
             push_string(stream, payload);
@@ -309,7 +365,7 @@ impl AnswerMessage {
             return Some(Self::Tick { step, needs_echo: has_bit(3), lateness_ms });
         }
         let sequence_step = match tag >> 5 {
-            LONG_STEP => take_number(stream).map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))?,
+            LONG_STEP => take_signed(stream)?,
             short_step => i64::from(short_step) + 1,
         };
         let payload = if has_bit(4) { Some(take_string(stream)?) } else { None };
@@ -326,10 +382,16 @@ impl AnswerMessage {
                 Some(key) => Redirect::LockBelow(copy_bytes(key)),
                 None => Redirect::Lock,
             }),
-            _ => {
-                let previous = payload.map(copy_bytes);
-                OperationResult::Written { applied: has_bit(0), existed: has_bit(1), previous }
-            }
+            _ => match tag & (KIND_MASK | SUM) {
+                SUM => OperationResult::Sum(take_signed(stream)?),
+                BLOCKED => OperationResult::Rejected(Rejection::Blocked),
+                NOT_INTEGER => OperationResult::Rejected(Rejection::NotInteger),
+                OVERFLOW => OperationResult::Rejected(Rejection::Overflow),
+                _ => {
+                    let previous = payload.map(copy_bytes);
+                    OperationResult::Written { applied: has_bit(0), existed: has_bit(1), previous }
+                }
+            },
         };
         Some(Self::Result { sequence_step, result })
     }
@@ -352,6 +414,10 @@ mod tests {
             )))),
             OperationResult::Declined(Redirect::Retry),
             OperationResult::Declined(Redirect::LockBelow(copy_bytes(b"eight by"))),
+            OperationResult::Sum(i64::MIN),
+            OperationResult::Rejected(Rejection::Blocked),
+            OperationResult::Rejected(Rejection::NotInteger),
+            OperationResult::Rejected(Rejection::Overflow),
             OperationResult::Block(vec![1, 2]),
             OperationResult::NoWritableNode,
             OperationResult::NodesClaimed,

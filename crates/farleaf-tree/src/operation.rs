@@ -105,12 +105,40 @@ pub(crate) enum OperationResult {
         existed: bool,
         previous: Option<Bytes>,
     },
+    /// The result of an increment.
+    Sum(i64),
+    /// The current value does not permit the operation.
+    Rejected(Rejection),
     Block(Vec<u8>),
     NoWritableNode,
     /// As `NoWritableNode`, but workers have claims on nodes that they are about to return.
     NodesClaimed,
     /// Not applied.
     Declined(Redirect),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rejection {
+    /// The key has an envelope. The operation runs again once its batch is settled.
+    Blocked,
+    NotInteger,
+    Overflow,
+}
+
+impl OperationResult {
+    /// Returns the result for the caller of a write, or `self` if it is not final.
+    #[inline]
+    pub(crate) fn into_response(self) -> Result<Result<Response, Error>, Self> {
+        match self {
+            Self::Written { applied, existed, previous } => {
+                Ok(Ok(Response::Written { applied, existed, previous }))
+            }
+            Self::Sum(sum) => Ok(Ok(Response::Counter(sum))),
+            Self::Rejected(Rejection::NotInteger) => Ok(Err(Error::NotInteger)),
+            Self::Rejected(Rejection::Overflow) => Ok(Err(Error::Overflow)),
+            _ => Err(self),
+        }
+    }
 }
 
 /// Where the sender of a declined operation turns next.
@@ -233,28 +261,36 @@ impl Origin {
     /// Passes `result` to the caller of an operation of this worker, unless it calls for a retry.
     #[inline]
     pub(crate) fn complete_locally(self, context: &Context, result: OperationResult) {
-        let pending = &context.worker.pending;
         match (self, result) {
-            (Self::Request(id), OperationResult::Written { applied, existed, previous }) => {
-                pending.complete(id, Ok(Response::Written { applied, existed, previous }), None);
-            }
-            (Self::Request(id), OperationResult::NoWritableNode) => {
-                pending.complete(
-                    id,
-                    Err(Error::from_unapplied(context.get_unwritable_cause())),
-                    None,
-                );
-            }
-            (Self::Request(id), OperationResult::NodesClaimed) => {
-                if pending.set_may_have_applied(id, false) {
-                    context.add_refused_write(id);
-                }
-            }
+            (Self::Request(id), result) => match result.into_response() {
+                Ok(response) => context.worker.pending.complete(id, response, None),
+                Err(result) => handle_refusal(context, id, result),
+            },
             (Self::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
             (Self::ValueReader(reader), OperationResult::Written { previous, .. }) => {
                 _ = reader.send(previous)
             }
+            // The reader goes on by itself.
+            (Self::ValueReader(_), OperationResult::Rejected(Rejection::Blocked)) => {}
             (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),
         }
+    }
+}
+
+/// Fails the write `id`, or passes it to the layer that retries it.
+#[cold]
+fn handle_refusal(context: &Context, id: RequestId, result: OperationResult) {
+    let pending = &context.worker.pending;
+    let queue = match result {
+        OperationResult::NodesClaimed => &context.refused_writes,
+        OperationResult::Rejected(Rejection::Blocked) => &context.blocked_writes,
+        _ => {
+            debug_assert_eq!(result, OperationResult::NoWritableNode);
+            let error = Error::from_unapplied(context.get_unwritable_cause());
+            return pending.complete(id, Err(error), None);
+        }
+    };
+    if pending.set_may_have_applied(id, false) {
+        queue.add_item(id);
     }
 }

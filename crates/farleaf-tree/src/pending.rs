@@ -3,13 +3,17 @@
 //! Most lookups never enter the table. They are *detached*: each moves by value from the queue of the engine
 //! to that of its memory server, and is only counted here. One that needs anything else, such as another
 //! read, a timeout or a new session, is *attached* to the table first, and is then a request like any other.
+//!
+//! A *step* is a write that a task of the session runs for itself. Its result goes to that task, and it ends with it.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, SeededBug, Timestamp};
+use farleaf_fabric::{Fabric, FormatLevel, SeededBug, Timestamp};
+use futures::channel::oneshot;
+use slab::Slab;
 
 use crate::lost_ranges::LostRanges;
 use crate::request::{Bytes, Cause, Completion, Error, Request, Response, Write};
@@ -40,7 +44,9 @@ impl Lane {
     pub(crate) fn for_request(request: &Request) -> Self {
         match request {
             Request::Get(_) | Request::Scan { .. } => Self::Read,
-            Request::Write(_) | Request::DeleteRange(_) | Request::Load(_) => Self::Write,
+            Request::Write(_) | Request::Batch(_) | Request::DeleteRange(_) | Request::Load(_) => {
+                Self::Write
+            }
         }
     }
 
@@ -75,17 +81,25 @@ struct PendingRequest {
     /// A session has ended during its transfer. The transfer may be the cause, so it is repeated only once.
     was_transfer_interrupted: bool,
     refusal_count: u8,
+    /// Its tag is then its key in `State::steps`.
+    is_step: bool,
+}
+
+struct Step {
+    sender: oneshot::Sender<Result<Response, Error>>,
+    /// The step fails when this request does.
+    parent: Option<RequestId>,
 }
 
 impl PendingRequest {
     #[inline]
-    fn is_single_write(&self) -> bool {
-        matches!(self.request, Request::Write(_))
+    fn is_atomic_write(&self) -> bool {
+        matches!(self.request, Request::Write(_) | Request::Batch(_))
     }
 
     #[inline]
     fn is_write_in_flight(&self) -> bool {
-        self.may_have_applied && self.is_single_write()
+        self.may_have_applied && self.is_atomic_write()
     }
 
     /// A write in flight is given a second timeout to arrive. Its caller then nearly always
@@ -103,6 +117,9 @@ struct State {
     /// Results whose requests are still in `requests`, where they are being prefetched.
     results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
+    steps: Slab<Step>,
+    /// The new steps, and the writes that a batch no longer blocks. The engine starts them first.
+    resumed_writes: Vec<RequestId>,
     next_serial: u32,
     arrival_count: u32,
     detached_count: usize,
@@ -114,6 +131,7 @@ struct State {
     lost_ranges: Option<Rc<LostRanges>>,
     /// Whether the current session refuses every request, because of a restore by another process.
     awaits_restore: bool,
+    format_level: FormatLevel,
 }
 
 impl State {
@@ -132,6 +150,7 @@ impl State {
             is_transferring: false,
             was_transfer_interrupted: false,
             refusal_count: 0,
+            is_step: false,
         });
         if let Some(&later) = self.requests.iterate_free_indexes().nth(PREFETCH_DISTANCE) {
             self.requests.prefetch_slot(later);
@@ -139,15 +158,15 @@ impl State {
         RequestId { index, serial }
     }
 
-    /// Removes a request, and returns its tag and the time of its submission.
+    /// Removes a request, and returns its tag, the time of its submission and whether it is a step.
     #[inline]
-    fn remove(&mut self, id: RequestId) -> Option<(u64, Timestamp)> {
-        let PendingRequest { tag, submitted_at, running, .. } = *self.find(id)?;
+    fn remove(&mut self, id: RequestId) -> Option<(u64, Timestamp, bool)> {
+        let PendingRequest { tag, submitted_at, running, is_step, .. } = *self.find(id)?;
         *self.requests.free_slot(id.index) = None;
         if let Some((lane, weight)) = running {
             self.running_weights[lane as usize] -= usize::from(weight);
         }
-        Some((tag, submitted_at))
+        Some((tag, submitted_at, is_step))
     }
 
     #[inline]
@@ -188,9 +207,19 @@ impl PendingTable {
         Self { fabric, timeout, outcome_timeout, earliest_write_start, lacks_backup, state }
     }
 
-    pub(crate) fn set_refusals(&self, lost_ranges: Option<Rc<LostRanges>>, awaits_restore: bool) {
+    pub(crate) fn set_refusals(
+        &self,
+        lost_ranges: Option<Rc<LostRanges>>,
+        awaits_restore: bool,
+        format_level: FormatLevel,
+    ) {
         let state = &mut *self.state.borrow_mut();
         (state.lost_ranges, state.awaits_restore) = (lost_ranges, awaits_restore);
+        state.format_level = format_level;
+    }
+
+    pub(crate) fn is_key_lost(&self, key: &[u8]) -> bool {
+        self.state.borrow().lost_ranges.as_ref().is_some_and(|ranges| ranges.contains_key(key))
     }
 
     /// Returns whether [`PendingTable::find_refusal`] may refuse requests. Every lookup must then pass it.
@@ -245,6 +274,42 @@ impl PendingTable {
         state.insert(tag, request, [now, started_at.min(now)])
     }
 
+    /// Starts `write` as a step, and returns its result. It fails with its `parent`, if it has one.
+    pub(crate) fn run_step(
+        &self,
+        write: Write,
+        parent: Option<RequestId>,
+    ) -> impl Future<Output = Result<Response, Error>> + use<> {
+        let (state, (sender, receiver)) = (&mut *self.state.borrow_mut(), oneshot::channel());
+        if parent.is_none_or(|parent| state.find(parent).is_some()) {
+            let tag = state.steps.insert(Step { sender, parent }) as u64;
+            let id = state.insert(tag, Request::Write(write), [self.fabric.get_time(); 2]);
+            state.find_mut(id).expect("id was inserted").is_step = true;
+            state.resumed_writes.push(id);
+        }
+        async { receiver.await.unwrap_or(Err(Error::NotApplied(Cause::Cancelled))) }
+    }
+
+    /// Has the engine start a write again that is not running.
+    pub(crate) fn resume_write(&self, id: RequestId) {
+        self.state.borrow_mut().resumed_writes.push(id);
+    }
+
+    #[inline]
+    pub(crate) fn has_steps(&self) -> bool {
+        !self.state.borrow().steps.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn has_resumed_writes(&self) -> bool {
+        !self.state.borrow().resumed_writes.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn take_resumed_writes(&self) -> Vec<RequestId> {
+        std::mem::take(&mut self.state.borrow_mut().resumed_writes)
+    }
+
     /// As [`PendingTable::add_request`], for a lookup that stays outside the table.
     #[inline(always)]
     pub(crate) fn add_lookup(&self, tag: u64, key: Bytes, started_at: Timestamp) -> DetachedLookup {
@@ -293,12 +358,16 @@ impl PendingTable {
         ids.iter().for_each(|id| state.requests.prefetch_slot(id.index));
     }
 
-    /// Returns why the current session refuses a pending request: its keys are lost or await a restore.
+    /// Returns why the current session refuses a pending request: its keys are lost or await a restore, or the pool
+    /// needs an upgrade.
     #[inline]
     pub(crate) fn find_refusal(&self, id: RequestId) -> Option<Error> {
         let state = self.state.borrow();
         if state.awaits_restore {
             return Some(Error::NotApplied(Cause::Restoring));
+        }
+        if state.format_level < FormatLevel::LEVEL_4 && state.find(id)?.request.needs_level_4() {
+            return Some(Error::UpgradeRequired);
         }
         let is_lost = state.lost_ranges.as_ref()?.refuses_request(&state.find(id)?.request);
         is_lost.then_some(Error::DataLost)
@@ -358,7 +427,7 @@ impl PendingTable {
         let mut state = self.state.borrow_mut();
         let Some(pending) = state.find_mut(id) else { return false };
         if may_have_applied
-            && pending.is_single_write()
+            && pending.is_atomic_write()
             && self.fabric.get_time() - pending.started_at >= self.timeout
         {
             return false;
@@ -443,9 +512,13 @@ impl PendingTable {
             {
                 lost_ranges.limit_page(&pending.request, &mut result);
             }
-            let Some((tag, submitted_at)) = state.remove(id) else { continue };
+            let Some((tag, submitted_at, is_step)) = state.remove(id) else { continue };
             if matches!(result, Err(Error::PoolFull)) {
                 state.refused_at = Some(now);
+            }
+            if is_step {
+                _ = state.steps.remove(tag as usize).sender.send(result);
+                continue;
             }
             let round_trips = round_trips
                 .unwrap_or(((now.0 - submitted_at.0) as f32 / round_trip_ns + 0.5) as u32);
@@ -461,7 +534,7 @@ impl PendingTable {
         let error = match self.state.borrow_mut().find_mut(id) {
             None => return,
             Some(PendingRequest { may_have_applied: false, .. }) => Error::from_unapplied(cause),
-            Some(PendingRequest { request: Request::Write(_), .. }) => Error::OutcomeUnknown(cause),
+            Some(pending) if pending.is_atomic_write() => Error::OutcomeUnknown(cause),
             Some(_) => Error::Incomplete(cause),
         };
         self.complete(id, Err(error), None);
@@ -502,7 +575,7 @@ impl PendingTable {
             }
             is_expired
         });
-        expired.iter().for_each(|&id| self.fail(id, self.get_timeout_cause(id)));
+        self.fail_with_steps(&expired, |id| self.get_timeout_cause(id));
         if self.get_request_count() == 0 {
             self.state.borrow_mut().requests = SlotTable::default();
         }
@@ -519,9 +592,25 @@ impl PendingTable {
 
     /// Fails the requests whose tags `is_cancelled` selects, and returns whether there were any.
     pub(crate) fn fail_cancelled(&self, is_cancelled: impl Fn(u64) -> bool) -> bool {
-        let cancelled = self.state.borrow().list_ids(|pending| is_cancelled(pending.tag));
-        cancelled.iter().for_each(|&id| self.fail(id, Cause::Cancelled));
+        let cancelled = self.state.borrow().list_ids(|it| !it.is_step && is_cancelled(it.tag));
+        self.fail_with_steps(&cancelled, |_| Cause::Cancelled);
         !cancelled.is_empty()
+    }
+
+    /// Fails the requests `ids` and their steps, which must not take effect after a write that begins later.
+    fn fail_with_steps(&self, ids: &[RequestId], get_cause: impl Fn(RequestId) -> Cause) {
+        ids.iter().for_each(|&id| self.fail(id, get_cause(id)));
+        let state = self.state.borrow();
+        if !ids.is_empty() && !state.steps.is_empty() {
+            let orphans = state.list_ids(|it| {
+                it.is_step
+                    && state.steps[it.tag as usize]
+                        .parent
+                        .is_some_and(|id| state.find(id).is_none())
+            });
+            drop(state);
+            orphans.into_iter().for_each(|id| self.fail(id, Cause::Cancelled));
+        }
     }
 
     /// After the end of a session: fails the requests that may have taken effect, since a write
@@ -534,12 +623,15 @@ impl PendingTable {
                 pending.was_transfer_interrupted = true;
             }
         }
+        let steps = self.state.borrow().list_ids(|pending| pending.is_step);
+        steps.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
         if !self.fabric.has_bug(SeededBug("rerun-uncertain-writes")) {
             uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         }
         let mut state = self.state.borrow_mut();
         state.running_weights = [0; 2];
+        state.resumed_writes.clear();
         state.requests.values_mut().for_each(|pending| pending.running = None);
         [Lane::Read, Lane::Write].map(|lane| {
             let mut ids = state.list_ids(|pending| Lane::for_request(&pending.request) == lane);

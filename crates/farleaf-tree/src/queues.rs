@@ -28,8 +28,8 @@ pub(crate) struct RequestQueues {
     queues: [VecDeque<RequestId>; 2],
     /// The lane that starts the next group, if both can.
     next_lane: Lane,
-    /// The deletes that do not wait for the earlier requests of [`Lane::Write`].
-    urgent_deletes: VecDeque<RequestId>,
+    /// The deletes in a full pool and the writes of batches, which do not wait for the earlier requests of [`Lane::Write`].
+    urgent_writes: VecDeque<RequestId>,
     /// Whether the last group of that lane consisted of those.
     was_group_urgent: bool,
 }
@@ -40,10 +40,10 @@ impl RequestQueues {
         self.queues[lane as usize].push_back(id);
     }
 
-    /// Adds a delete to a queue that takes turns with the other writes.
+    /// Adds a write to a queue that takes turns with the other writes.
     #[cold]
-    pub(crate) fn push_urgent_delete(&mut self, id: RequestId) {
-        self.urgent_deletes.push_back(id);
+    pub(crate) fn push_urgent_write(&mut self, id: RequestId) {
+        self.urgent_writes.push_back(id);
     }
 
     /// Removes up to `max_count` of the oldest requests of a lane for which `can_start` holds. The lanes alternate.
@@ -53,18 +53,18 @@ impl RequestQueues {
         max_count: usize,
         can_start: impl Fn(Lane) -> bool,
     ) -> Option<(Lane, SmallVec<[RequestId; PREFETCH_GROUP]>)> {
-        let has_urgent_delete = |lane| lane == Lane::Write && !self.urgent_deletes.is_empty();
+        let has_urgent_write = |lane| lane == Lane::Write && !self.urgent_writes.is_empty();
         let is_ready = |&lane: &Lane| {
-            (!self.queues[lane as usize].is_empty() || has_urgent_delete(lane)) && can_start(lane)
+            (!self.queues[lane as usize].is_empty() || has_urgent_write(lane)) && can_start(lane)
         };
         let lane = [self.next_lane, self.next_lane.get_other()].into_iter().find(is_ready)?;
         self.next_lane = lane.get_other();
         let mut queue = &mut self.queues[lane as usize];
         if lane == Lane::Write {
             self.was_group_urgent =
-                has_urgent_delete(lane) && (queue.is_empty() || !self.was_group_urgent);
+                has_urgent_write(lane) && (queue.is_empty() || !self.was_group_urgent);
             if self.was_group_urgent {
-                queue = &mut self.urgent_deletes;
+                queue = &mut self.urgent_writes;
             }
         }
         Some((lane, queue.drain(..queue.len().min(max_count)).collect()))
@@ -72,7 +72,7 @@ impl RequestQueues {
 
     #[inline]
     pub(crate) fn get_length(&self, lane: Lane) -> usize {
-        let urgent_count = if lane == Lane::Write { self.urgent_deletes.len() } else { 0 };
+        let urgent_count = if lane == Lane::Write { self.urgent_writes.len() } else { 0 };
         self.queues[lane as usize].len() + urgent_count
     }
 
@@ -83,11 +83,11 @@ impl RequestQueues {
     /// Replaces the queues with `ids`, which is indexed by [`Lane`].
     pub(crate) fn replace_requests(&mut self, ids: [Vec<RequestId>; 2]) {
         self.queues = ids.map(VecDeque::from);
-        self.urgent_deletes.clear();
+        self.urgent_writes.clear();
     }
 
     pub(crate) fn retain_requests(&mut self, is_kept: impl Fn(RequestId) -> bool) {
         self.queues.iter_mut().for_each(|queue| queue.retain(|&id| is_kept(id)));
-        self.urgent_deletes.retain(|&id| is_kept(id));
+        self.urgent_writes.retain(|&id| is_kept(id));
     }
 }

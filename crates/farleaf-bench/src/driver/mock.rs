@@ -150,6 +150,7 @@ impl MockDriver {
                 let removed = map.extract_if((range.start, range.end), |_, _| true);
                 Response::Deleted(removed.count() as u64)
             }
+            Request::Batch(_) => unreachable!("no workload has batches"),
             Request::Load(entries) => {
                 assert!(entries.iter().is_sorted_by(|left, right| left.0 < right.0));
                 map.extend(entries.iter().map(|(key, value)| (key.into(), value.into())));

@@ -137,6 +137,7 @@ impl Dialect for FarleafDialect {
                 let (min, max) = (encode_bound(&range.start, b"-"), encode_bound(&range.end, b"+"));
                 trims.push_command(&[&[b"DELRANGE"], &min, &max], (tag, Reply::Count));
             }
+            Request::Batch(_) => unreachable!("batches run through the library"),
             Request::Load(_) => unreachable!("a pool is loaded through the library"),
         }
     }

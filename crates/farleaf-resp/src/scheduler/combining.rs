@@ -15,6 +15,7 @@ fn is_satisfied(condition: &Condition, value: Option<&[u8]>) -> bool {
         Condition::Absent => value.is_none(),
         Condition::Present => value.is_some(),
         Condition::Equals(expected) => value == Some(expected),
+        _ => unreachable!("no command has {condition:?}"),
     }
 }
 

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::{Checker, Problem, ProblemKind, Work};
+use crate::format::envelope::Envelope;
 use crate::format::image::Image;
 use crate::format::node::{Node, ROOT};
 use crate::format::overflow;
@@ -103,7 +104,11 @@ impl Checker<'_> {
         report.unfinished_splits += u64::from(is_unposted);
         let indexes = 0..node.entries.len();
         match node.level {
-            0 => report.entries += indexes.len() as u64,
+            0 => {
+                let values = node.entries.iterate_stored(indexes).map(|(_, value)| value);
+                report.entries += values.len() as u64;
+                report.batch_keys += values.filter(|value| value.is_envelope()).count() as u64;
+            }
             _ => {
                 report.unfinished_merges +=
                     indexes.filter(|&i| node.get_child(i).is_marked).count() as u64
@@ -216,6 +221,9 @@ fn find_entry_error(node: &Node, image: &Image) -> Option<String> {
         let value = entries.get_stored(index);
         if node.level > 0 {
             return value.is_reference || value.bytes.len() != size_of::<u64>();
+        }
+        if value.is_envelope() && !value.is_overflow() {
+            return Envelope::decode(value.bytes).is_none();
         }
         value.is_reference && {
             let (length, pointers) = overflow::decode_reference(value.bytes);

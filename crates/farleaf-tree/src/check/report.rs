@@ -90,6 +90,9 @@ pub struct CheckReport {
     pub ok: bool,
     /// Keys in the leaves.
     pub entries: u64,
+    /// Those of `entries` that belong to an unfinished atomic batch. They may be absent for readers.
+    #[serde(default)]
+    pub batch_keys: u64,
     /// Linked nodes by level, leaves first.
     pub nodes_by_level: Vec<u64>,
     /// Linked nodes that hold large values.
@@ -127,6 +130,7 @@ impl Default for CheckReport {
         Self {
             ok: true,
             entries: 0,
+            batch_keys: 0,
             nodes_by_level: Vec::new(),
             overflow_nodes: 0,
             locked_nodes: 0,
@@ -150,6 +154,7 @@ impl CheckReport {
     pub fn merge(&mut self, other: Self) {
         self.ok &= other.ok;
         self.entries += other.entries;
+        self.batch_keys += other.batch_keys;
         for (level, count) in other.nodes_by_level.into_iter().enumerate() {
             self.count_nodes(level, count);
         }

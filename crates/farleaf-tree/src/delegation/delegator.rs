@@ -255,7 +255,7 @@ impl Delegator {
         sent: Sent,
         result: OperationResult,
     ) -> Option<Operation> {
-        if let OperationResult::Written { .. } = result {
+        if let OperationResult::Written { .. } | OperationResult::Sum(_) = result {
             self.lockstep.record_answer();
         }
         match (sent, result) {

@@ -9,7 +9,7 @@ use farleaf_pool::Session;
 
 use crate::format::block::Block;
 use crate::message::{RequestMessage, WorkerStatus};
-use crate::operation::{Action, Operation, OperationResult, Origin};
+use crate::operation::{Action, Operation, OperationResult, Origin, Rejection};
 use crate::pending::RequestId;
 
 /// An operation that awaits its answer.
@@ -39,8 +39,13 @@ impl Sent {
         };
         match result {
             OperationResult::Declined(_) => true,
-            OperationResult::Written { .. } => !matches!(read, Some(Action::Read { .. })),
-            OperationResult::NoWritableNode | OperationResult::NodesClaimed => read.is_none(),
+            OperationResult::Written { .. } | OperationResult::Rejected(Rejection::Blocked) => {
+                !matches!(read, Some(Action::Read { .. }))
+            }
+            OperationResult::Sum(_)
+            | OperationResult::Rejected(_)
+            | OperationResult::NoWritableNode
+            | OperationResult::NodesClaimed => read.is_none(),
             OperationResult::Block(bytes) => {
                 let read = read.filter(|it| matches!(it, Action::Read { .. }));
                 read.zip(Block::parse(bytes)).is_some_and(|(action, block)| {

@@ -11,6 +11,7 @@
 //! | `split`, `dense_split` | Where to cut a node that has overflowed |
 //! | `run_meter`, `leaf_counts`, `forecast` | The density of a run, and where its next leaves will be |
 //! | `overflow` | Values that are too large for a leaf |
+//! | `envelope` | The values of the keys of a running atomic batch |
 
 pub(crate) mod block;
 mod checksum;
@@ -19,6 +20,7 @@ mod dense_split;
 mod descriptor;
 mod difference;
 pub(crate) mod edit;
+pub(crate) mod envelope;
 pub(crate) mod forecast;
 pub(crate) mod geometry;
 mod grid;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use farleaf_pool::layout::NodeId;
 
 use super::block::{Block, EntryIterator};
+use super::envelope::MAX_ENVELOPE_BYTES;
 use super::node::{Child, Route};
 use super::overflow::{decode_reference, get_chunk_capacity};
 use crate::entries::{Entries, StoredValue, UniformEntries};
@@ -67,7 +68,7 @@ impl<'a> Block<'a> {
                 (join_key(prefix, suffix), decode_reference(value.bytes));
             let is_reference_valid = || {
                 let nodes: Vec<_> = pointers.map(|pointer| pointer.node).collect();
-                length <= MAX_VALUE_BYTES
+                length <= if value.is_envelope() { MAX_ENVELOPE_BYTES } else { MAX_VALUE_BYTES }
                     && nodes.len() == length.div_ceil(get_chunk_capacity(&key))
                     && nodes.into_iter().all(&has_node)
             };

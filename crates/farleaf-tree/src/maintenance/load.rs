@@ -20,7 +20,7 @@ use crate::format::split::{SplitHint, split_node};
 use crate::key::{Probe, compare_keys, count_common_bytes};
 use crate::locks::Guard;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Request, Response};
+use crate::request::{Bytes, Cause, Condition, Request, Response, Write};
 use crate::structure::{OverflowChanges, Structure};
 
 /// The leaves that one load commits concurrently.
@@ -34,6 +34,8 @@ enum Interruption {
     /// The request has timed out.
     Expired,
     NoWritableNode,
+    /// A single put has failed.
+    Failed(Cause),
 }
 
 struct Load {
@@ -48,6 +50,8 @@ struct Merge {
     hint: SplitHint,
     /// The indexes in the leaf of the large values that the load replaces.
     replaced_indexes: Vec<usize>,
+    /// The puts for the keys of running batches, whose envelopes stay.
+    single_puts: Vec<Write>,
 }
 
 /// Runs the load request `id`.
@@ -60,6 +64,7 @@ pub(crate) async fn load_entries(structure: Rc<Structure>, id: RequestId) {
     match result {
         Ok(()) => pending.complete(id, Ok(Response::Loaded), None),
         Err(Interruption::Expired) => {}
+        Err(Interruption::Failed(cause)) => pending.fail(id, cause),
         Err(Interruption::NoWritableNode) => {
             _ = pending.set_may_have_applied(id, load.has_committed.get());
             pending.fail(id, load.structure.get_unwritable_cause());
@@ -205,16 +210,29 @@ impl Load {
         }
         structure.session.wait_until_writable(node).await;
         let keeps_existing = structure.worker.options.restore.keeps_existing_values;
-        let (merge, end, leaf_end) = self.with_input(|input| {
+        let (mut merge, end, leaf_end) = self.with_input(|input| {
             let leaf_end = input.count_below_fence(&guard.node.high);
             let end = self.find_budget_end(input, indexes.start..leaf_end.min(indexes.end));
             (Merge::new(&guard.node, input, indexes.start..end, keeps_existing), end, leaf_end)
         })?;
         _ = structure.worker.pending.set_may_have_applied(self.id, true);
+        let single_puts = std::mem::take(&mut merge.single_puts);
         self.commit_merge(&mut guard, merge).await?;
         self.has_committed.set(true);
         structure.worker.pending.record_progress(self.id);
+        drop(guard);
+        self.put_singly(single_puts).await?;
         Ok((end, end == leaf_end))
+    }
+
+    /// Runs `puts`, which wait for the batches on their keys, without a lock.
+    async fn put_singly(&self, puts: Vec<Write>) -> Result<(), Interruption> {
+        let results = join_all(puts.into_iter().map(|put| {
+            self.structure.fabric.count_event("load_met_batch");
+            self.structure.worker.pending.run_step(put, Some(self.id))
+        }));
+        let error = results.await.into_iter().find_map(Result::err);
+        error.map_or(Ok(()), |error| Err(Interruption::Failed(error.get_cause())))
     }
 
     /// Returns the changes that unlink the large values of `old` at `indexes`. A dense load instead keeps
@@ -246,7 +264,7 @@ impl Load {
     }
 
     async fn commit_merge(&self, guard: &mut Guard, merge: Merge) -> Result<(), Interruption> {
-        let (Merge { mut entries, mut hint, replaced_indexes }, store) =
+        let (Merge { mut entries, mut hint, replaced_indexes, .. }, store) =
             (merge, &self.structure.overflow);
         hint.is_dense = self.structure.worker.options.loads_densely;
         let priority = if hint.is_dense { Priority::Restore } else { Priority::Growth };
@@ -275,9 +293,9 @@ impl Load {
 
 impl Merge {
     /// Merges the entries of `input` at `indexes`, which `leaf` covers, with those of `leaf`. A key
-    /// that both have gets the value of `input`, unless `keeps_existing` is set.
+    /// that both have gets the value of `input`, unless `keeps_existing` is set or it has an envelope.
     fn new(leaf: &Node, input: &Entries, indexes: Range<usize>, keeps_existing: bool) -> Self {
-        let (old, mut replaced_indexes) = (&leaf.entries, Vec::new());
+        let (old, mut replaced_indexes, mut single_puts) = (&leaf.entries, Vec::new(), Vec::new());
         let byte_count = input.get_byte_count().div_ceil(input.len()) * indexes.len();
         let mut entries =
             Entries::with_capacity(old.len() + indexes.len(), old.get_byte_count() + byte_count);
@@ -287,7 +305,16 @@ impl Merge {
         let (mut new_start, mut new_index) = (indexes.start, indexes.start);
         while old_index < old.len() && new_index < indexes.end {
             let ordering = compare_keys(old.get_key(old_index), input.get_key(new_index));
-            if ordering.is_lt() || ordering.is_eq() && keeps_existing {
+            let is_blocked = ordering.is_eq() && old.get_stored(old_index).is_envelope();
+            if is_blocked {
+                single_puts.push(Write {
+                    key: Bytes::from_slice(input.get_key(new_index)),
+                    value: Some(Bytes::from_slice(input.get_value(new_index))),
+                    condition: if keeps_existing { Condition::Absent } else { Condition::Always },
+                    return_previous: false,
+                });
+            }
+            if ordering.is_lt() || ordering.is_eq() && keeps_existing || is_blocked {
                 entries.extend_from(input, new_start..new_index);
                 new_index += usize::from(ordering.is_eq());
                 (new_start, old_index) = (new_index, old_index + 1);
@@ -308,6 +335,6 @@ impl Merge {
             .map(|index| entries.search_key(input.get_key(index)).expect("the key was copied"));
         let hint =
             SplitHint { inserted: Some(first..=last), is_load: true, ..SplitHint::default() };
-        Self { entries, hint, replaced_indexes }
+        Self { entries, hint, replaced_indexes, single_puts }
     }
 }

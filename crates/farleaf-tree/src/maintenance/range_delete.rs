@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{NoWritableNode, Priority};
 
@@ -156,7 +157,8 @@ impl RangeDeleter {
         Some(Bytes::from_slice(entries.get_key(0)))
     }
 
-    /// Removes the entries at `indexes` in one commit, each on behalf of the request of its part.
+    /// Removes the entries at `indexes` in one commit, each on behalf of the request of its part. The key of
+    /// a running batch gets a single delete instead, which waits for that batch without this lock.
     async fn delete_entries(
         self: &Rc<Self>,
         pass: &Pass,
@@ -177,10 +179,20 @@ impl RangeDeleter {
             let part = entries.partition_keys(|key| key < &low[..]).max(indexes.start)..indexes.end;
             indexes.end = part.start;
             if let Some(request) = request {
-                part.clone()
-                    .for_each(|index| changes.unlink_value(Some(entries.get_stored(index))));
-                request.key_count.update(|count| count + part.len() as u64);
-                entries.remove(part);
+                let mut end = part.end;
+                for index in part.clone().rev() {
+                    let value = entries.get_stored(index);
+                    if value.is_envelope()
+                        && !self.fabric.has_bug(SeededBug("range-delete-envelope"))
+                    {
+                        self.delete_singly(pass, request.id, entries.get_key(index));
+                        entries.remove(index + 1..std::mem::replace(&mut end, index));
+                    } else {
+                        changes.unlink_value(Some(value));
+                        request.key_count.update(|count| count + 1);
+                    }
+                }
+                entries.remove(part.start..end);
             }
         }
         self.structure.commit_node(guard, &SplitHint::default(), Priority::Structure, changes).await

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use farleaf_fabric::{Purpose, Timestamp};
 use farleaf_pool::NoWritableNode;
+use futures::future::LocalBoxFuture;
 
 use super::Compactor;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Response, Span};
+use crate::request::{Bytes, Error, Response, Span, Write};
 use crate::structure::Structure;
 use crate::write::Writer;
 
@@ -37,6 +38,8 @@ pub(super) struct RangeDelete {
     pub(super) key_count: Cell<u64>,
 }
 
+type StepResult = LocalBoxFuture<'static, Result<Response, Error>>;
+
 /// One walk over the union of overlapping requests.
 pub(super) struct Pass {
     pub(super) span: Span,
@@ -45,6 +48,8 @@ pub(super) struct Pass {
     /// it. A part has none if all of its requests have timed out.
     parts: RefCell<Vec<(Bytes, Option<usize>)>>,
     reported_at: Cell<Timestamp>,
+    /// The results of the deletes of keys with envelopes, each with its request.
+    single_deletes: RefCell<Vec<(RequestId, StepResult)>>,
 }
 
 impl Pass {
@@ -56,7 +61,8 @@ impl Pass {
                 span.high = request.span.high.clone();
             }
         }
-        let pass = Self { span, requests, parts: RefCell::default(), reported_at: Cell::default() };
+        let (parts, reported_at, single_deletes) = Default::default();
+        let pass = Self { span, requests, parts, reported_at, single_deletes };
         pass.assign_parts(|_| true);
         pass
     }
@@ -194,17 +200,41 @@ impl RangeDeleter {
         let result = self.delete_pass(&pass).await;
         queue.running.borrow_mut().retain(|other| !Rc::ptr_eq(other, &pass));
         self.start_unblocked_passes();
+        let errors = self.wait_for_single_deletes(&pass).await;
         let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
         pass.requests.iter().for_each(|request| pending.restart_timeout_after(request.id, timeout));
         self.fabric
             .run_with_timeout(timeout, self.structure.locks.compactions.wait_until_idle())
             .await;
         for RangeDelete { id, key_count, .. } in &pass.requests {
-            match result {
-                Ok(()) => pending.complete(*id, Ok(Response::Deleted(key_count.get())), None),
-                Err(NoWritableNode) => pending.fail(*id, self.get_unwritable_cause()),
+            match (result, errors.iter().find(|it| it.0 == *id)) {
+                (Err(NoWritableNode), _) => pending.fail(*id, self.get_unwritable_cause()),
+                (_, Some((_, error))) => pending.fail(*id, error.get_cause()),
+                _ => pending.complete(*id, Ok(Response::Deleted(key_count.get())), None),
             }
         }
+    }
+
+    /// Starts the delete of `key` as a step of the request `id` of `pass`.
+    pub(super) fn delete_singly(&self, pass: &Pass, id: RequestId, key: &[u8]) {
+        self.fabric.count_event("range_delete_met_batch");
+        let result =
+            self.worker.pending.run_step(Write::for_delete(Bytes::from_slice(key)), Some(id));
+        pass.single_deletes.borrow_mut().push((id, Box::pin(result)));
+    }
+
+    /// Adds the single deletes of `pass` to the counts of their requests, and returns their errors.
+    async fn wait_for_single_deletes(&self, pass: &Pass) -> Vec<(RequestId, Error)> {
+        let mut errors = Vec::new();
+        for (id, result) in pass.single_deletes.take() {
+            match (result.await, pass.requests.iter().find(|it| it.id == id)) {
+                (Ok(Response::Written { existed: true, .. }), Some(request)) => {
+                    request.key_count.update(|count| count + 1)
+                }
+                (result, _) => errors.extend(result.err().map(|error| (id, error))),
+            }
+        }
+        errors
     }
 
     /// Returns whether some request of `pass` has not timed out.

@@ -4,7 +4,7 @@ use futures::channel::oneshot;
 
 use super::operation::Step;
 use crate::context::Context;
-use crate::entries::StoredValue;
+use crate::entries::{OwnedValue, StoredValue};
 use crate::key::copy_bytes;
 use crate::pending::RequestId;
 use crate::request::{Bytes, Response};
@@ -17,8 +17,8 @@ pub(super) struct Lookup {
 /// Who receives the result of a lookup.
 enum Recipient {
     Request(RequestId),
-    /// A caller of `Reader::read_reference`, until it has its result.
-    Repair(Option<oneshot::Sender<Vec<u8>>>),
+    /// A task that needs the stored value, until it has it.
+    Task(Option<oneshot::Sender<Option<OwnedValue>>>),
 }
 
 impl Lookup {
@@ -27,9 +27,8 @@ impl Lookup {
         Self { key, recipient: Recipient::Request(id) }
     }
 
-    /// The result is the reference in the entry of `key`, or empty if there is none.
-    pub(super) fn for_repair(key: Bytes, sender: oneshot::Sender<Vec<u8>>) -> Self {
-        Self { key, recipient: Recipient::Repair(Some(sender)) }
+    pub(super) fn for_task(key: Bytes, sender: oneshot::Sender<Option<OwnedValue>>) -> Self {
+        Self { key, recipient: Recipient::Task(Some(sender)) }
     }
 
     pub(super) fn get_request_id(&self) -> Option<RequestId> {
@@ -54,8 +53,8 @@ impl Lookup {
             (&mut Recipient::Request(id), Some(reference)) => {
                 return Step::ReadValue(id, reference.to_vec());
             }
-            (Recipient::Repair(sender), _) => {
-                _ = sender.take().map(|sender| sender.send(reference.unwrap_or_default().to_vec()));
+            (Recipient::Task(sender), _) => {
+                _ = sender.take().map(|sender| sender.send(value.map(OwnedValue::from_stored)));
             }
         }
         Step::Finish

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `block_lookups` | The lookups that one block answers, which are most |
 //! | `scheduler` | The queues in which all other reads wait |
-//! | `holder`, `overflow` | The fallback after many misses, and large values |
+//! | `holder`, `overflow`, `envelope` | The fallback after many misses, large values, and the keys of running batches |
 //! | `advance` | The use of one read |
 //! | `lookup`, `scan`, `page` | The result of an operation, from the blocks that cover its probe |
 //! | `empty_run` | The timeout of a page that passes empty leaves |
@@ -20,6 +20,7 @@ mod advance;
 mod block_lookups;
 mod correction;
 mod empty_run;
+mod envelope;
 mod holder;
 mod locator;
 mod lookup;
@@ -40,18 +41,15 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task;
 
-use futures::channel::oneshot;
-
 use self::block_lookups::BlockLookups;
+pub(crate) use self::envelope::{Decision, EnvelopeReader};
 use self::locator::Locator;
-use self::lookup::Lookup;
 use self::operation::Job;
 use self::page::Page;
 use self::scan::{Scan, complete_page};
 use self::scheduler::Scheduler;
 use crate::context::Context;
 use crate::entries::Entries;
-use crate::key::copy_bytes;
 use crate::pending::{DetachedLookup, RequestId};
 use crate::request::Span;
 use crate::routes::Routes;
@@ -132,8 +130,11 @@ impl Reader {
     /// Returns the stored form of the value of `key` if it is a reference to overflow nodes, and otherwise no
     /// bytes. Returns `None` if its leaf is unresolved.
     pub(crate) async fn read_reference(&self, key: &[u8]) -> Option<Vec<u8>> {
-        let (sender, receiver) = oneshot::channel();
-        self.scheduler.start_operation(Job::Lookup(Lookup::for_repair(copy_bytes(key), sender)));
-        receiver.await.ok()
+        let stored = self.scheduler.start_stored_lookup(key).await.ok()?;
+        Some(stored.filter(|it| it.as_stored().is_overflow()).unwrap_or_default().bytes)
+    }
+
+    pub(crate) fn get_envelope_reader(&self) -> EnvelopeReader {
+        self.scheduler.overflow_reader.envelopes.clone()
     }
 }

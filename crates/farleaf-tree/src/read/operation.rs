@@ -133,7 +133,7 @@ impl ReadOperation {
 }
 
 impl Job {
-    /// Returns `None` for a lookup on behalf of a repair.
+    /// Returns `None` for a lookup on behalf of a task.
     pub(super) fn get_request_id(&self) -> Option<RequestId> {
         match self {
             Self::Lookup(lookup) => lookup.get_request_id(),

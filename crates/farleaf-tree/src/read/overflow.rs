@@ -1,4 +1,4 @@
-//! Reads of values in overflow nodes.
+//! Reads of the values that are not in their leaves as they are: those in overflow nodes or in envelopes.
 //!
 //! A nearly full pool can reuse the nodes of a replaced value within one round trip of a reader, every time. So
 //! such a reader also asks the holder of the leaf, which reads the value under the lock.
@@ -9,18 +9,17 @@ use std::rc::Rc;
 use farleaf_fabric::Semaphore;
 use futures::future::{Either, join_all, select};
 
+use super::envelope::EnvelopeReader;
 use super::locator::Locator;
-use super::lookup::complete_lookup;
 use super::operation::{Job, ReadOperation, Step, ValueRequest};
 use super::page::MAX_PAGE_BYTES;
 use super::plan::restart_operation;
 use super::scan::complete_page;
-use crate::entries::Entries;
+use crate::entries::{Entries, OwnedValue, StoredValue};
 use crate::format::overflow::decode_reference;
 use crate::key::copy_bytes;
 use crate::pending::RequestId;
-use crate::request::Bytes;
-use crate::routes::Routes;
+use crate::request::{Bytes, Error, Response};
 use crate::write::Writer;
 
 /// The values that are read at one time. Their size is unknown when a request is admitted, and the
@@ -29,19 +28,22 @@ const MAX_READ_BYTES: usize = 8 << 20;
 /// A reader that finds its value replaced asks the holder after this many round trips, which are two attempts.
 const HOLDER_REQUEST_ROUND_TRIPS: u32 = 4;
 
+/// The value of a key, which is `None` if it is absent.
+type ValueResult = Result<Option<Vec<u8>>, Error>;
+
 pub(super) struct OverflowReader {
     byte_permits: Rc<Semaphore>,
     locator: Rc<Locator>,
-    routes: Rc<Routes>,
+    pub(super) envelopes: EnvelopeReader,
     writer: Rc<Writer>,
 }
 
 impl OverflowReader {
-    pub(super) fn new(locator: Rc<Locator>, routes: Rc<Routes>, writer: Rc<Writer>) -> Self {
-        Self { byte_permits: Semaphore::new(MAX_READ_BYTES), locator, routes, writer }
+    pub(super) fn new(locator: Rc<Locator>, envelopes: EnvelopeReader, writer: Rc<Writer>) -> Self {
+        Self { byte_permits: Semaphore::new(MAX_READ_BYTES), locator, envelopes, writer }
     }
 
-    /// Completes a lookup from overflow nodes, or starts it again if its value has been replaced.
+    /// Completes a lookup that has found `reference`, or starts it again if its value has been replaced.
     pub(super) async fn finish_lookup(
         &self,
         operation: &mut ReadOperation,
@@ -51,25 +53,23 @@ impl OverflowReader {
         operation.reads.clear();
         operation.progress.round_trips += 1;
         let _permit = self.byte_permits.acquire(decode_reference(reference).0).await;
-        if !self.locator.worker.pending.is_pending(id) {
+        let pending = &self.locator.worker.pending;
+        if !pending.is_pending(id) {
             return Step::Finish;
         }
-        let key = operation.job.get_probe().key;
-        let read = self.routes.read_overflow(key, reference);
-        let value = match race_with_holder(read, &mut operation.value_request, key).await {
-            ValueSource::Nodes(Some(value)) => Some(Bytes::from_vec(value)),
-            ValueSource::Holder(value) => value,
-            ValueSource::Nodes(None) => {
-                let key = copy_bytes(key);
-                return self.retry_read(operation, key);
-            }
+        let (key, mut entries) = (copy_bytes(operation.job.get_probe().key), Entries::default());
+        entries.push_stored(&[], &key, StoredValue { bytes: reference, is_reference: true });
+        let Some(value) = self.read_values(&entries, &mut operation.value_request).await.pop()
+        else {
+            return self.retry_read(operation, key);
         };
-        complete_lookup(&self.locator, id, value, operation.progress.round_trips);
+        let response = value.map(|value| Response::Value(value.map(Bytes::from_vec)));
+        pending.complete(id, response, Some(operation.progress.round_trips));
         Step::Finish
     }
 
-    /// Completes a page with the overflow values that have not been replaced. It is read again only
-    /// if that leaves it empty, so a scan always makes progress.
+    /// Completes a page with the leading values that have not been replaced. It is read again only
+    /// if there is none, so a scan always makes progress.
     pub(super) async fn finish_page(&self, operation: &mut ReadOperation) -> Step {
         let ReadOperation { job: Job::Scan(scan), reads, progress, value_request, .. } =
             &mut *operation
@@ -79,25 +79,36 @@ impl OverflowReader {
         reads.clear();
         progress.round_trips += 1;
         let _permit = self.byte_permits.acquire(scan.page.overflow_bytes.min(MAX_PAGE_BYTES)).await;
-        if !self.locator.worker.pending.is_pending(scan.id) {
+        let (pending, page) = (&self.locator.worker.pending, &mut scan.page);
+        if !pending.is_pending(scan.id) {
             return Step::Finish;
         }
-        let (key, read) =
-            (scan.page.entries.get_key(0), self.resolve_references(&scan.page.entries));
-        let entries = match race_with_holder(read, value_request, key).await {
-            ValueSource::Nodes(entries) => entries,
-            ValueSource::Holder(value) => value.map(|value| {
-                let mut entries = Entries::default();
-                entries.push(key, &value);
-                entries
-            }),
-        };
-        let Some(entries) = entries else {
-            let key = copy_bytes(key);
-            scan.rewind_page(self.locator.fabric.get_time());
-            return self.retry_read(operation, key);
-        };
-        let is_last = scan.page.is_exhausted && entries.len() == scan.page.entries.len();
+        let values = self.read_values(&page.entries, value_request).await;
+        let (mut entries, mut read_count) = (Entries::default(), 0);
+        for value in values.iter().map_while(|value| value.as_ref().ok()) {
+            value.iter().for_each(|value| entries.push(page.entries.get_key(read_count), value));
+            read_count += 1;
+        }
+        let mut is_last = page.is_exhausted && read_count == page.entries.len();
+        match values.into_iter().next() {
+            None => {
+                let key = copy_bytes(page.entries.get_key(0));
+                scan.rewind_page(self.locator.fabric.get_time());
+                return self.retry_read(operation, key);
+            }
+            Some(Err(error)) => {
+                pending.complete(scan.id, Err(error), None);
+                return Step::Finish;
+            }
+            Some(Ok(_)) if entries.is_empty() && !is_last => {
+                if page.skip_entries(read_count) {
+                    self.locator.fabric.count_event("absent_entries_skipped");
+                    return restart_operation(&self.locator, operation);
+                }
+                is_last = true;
+            }
+            Some(Ok(_)) => {}
+        }
         complete_page(&self.locator, scan.id, entries, is_last, progress.round_trips);
         Step::Finish
     }
@@ -117,53 +128,40 @@ impl OverflowReader {
         restart_operation(&self.locator, operation)
     }
 
-    /// Returns the leading entries whose overflow values can still be read, with those values. It
-    /// returns `None` if the first one was replaced meanwhile.
-    async fn resolve_references(&self, entries: &Entries) -> Option<Entries> {
+    /// Returns the values of the leading `entries` whose overflow nodes can still be read. If `request` is for the
+    /// first key and is answered earlier, it returns only that value. The holder may never answer.
+    async fn read_values(
+        &self,
+        entries: &Entries,
+        request: &mut Option<Box<ValueRequest>>,
+    ) -> Vec<ValueResult> {
+        let read = pin!(self.resolve_references(entries));
+        let Some(mut pending) = request.take().filter(|it| it.key[..] == *entries.get_key(0))
+        else {
+            return read.await;
+        };
+        match select(&mut pending.answer, read).await {
+            Either::Left((Ok(value), _)) => vec![Ok(value.map(Bytes::into_vec))],
+            Either::Left((Err(_), read)) => read.await,
+            Either::Right((values, _)) => {
+                *request = Some(pending);
+                values
+            }
+        }
+    }
+
+    async fn resolve_references(&self, entries: &Entries) -> Vec<ValueResult> {
         let mut page_bytes = 0;
-        let fits = |&index: &usize| {
-            let (value, was_full) = (entries.get_stored(index), page_bytes >= MAX_PAGE_BYTES);
+        let fits = |(_, value): &(&[u8], StoredValue<'_>)| {
+            let was_full = page_bytes >= MAX_PAGE_BYTES;
             page_bytes += if value.is_reference { decode_reference(value.bytes).0 } else { 0 };
             !was_full
         };
-        let read_value = async |index: usize| match entries.get_stored(index) {
-            value if value.is_reference => {
-                self.routes.read_overflow(entries.get_key(index), value.bytes).await
-            }
-            value => Some(value.bytes.to_vec()),
+        let read_value = async |(key, value)| {
+            Some((key, self.envelopes.read_full_value(key, OwnedValue::from_stored(value)).await?))
         };
-        let values = join_all((0..entries.len()).take_while(fits).map(read_value)).await;
-        let mut resolved = Entries::default();
-        for (index, value) in values.iter().map_while(Option::as_ref).enumerate() {
-            resolved.push(entries.get_key(index), value);
-        }
-        (!resolved.is_empty() || entries.is_empty()).then_some(resolved)
-    }
-}
-
-enum ValueSource<T> {
-    /// The result of the reads of the overflow nodes.
-    Nodes(T),
-    /// The value that the holder has read, or `None` if the key is absent.
-    Holder(Option<Bytes>),
-}
-
-/// Runs `read`, unless `request` is for `key` and is answered first. The holder may never answer.
-async fn race_with_holder<T>(
-    read: impl Future<Output = T>,
-    request: &mut Option<Box<ValueRequest>>,
-    key: &[u8],
-) -> ValueSource<T> {
-    let read = pin!(read);
-    let Some(mut pending) = request.take().filter(|it| it.key[..] == *key) else {
-        return ValueSource::Nodes(read.await);
-    };
-    match select(&mut pending.answer, read).await {
-        Either::Left((Ok(value), _)) => ValueSource::Holder(value),
-        Either::Left((Err(_), read)) => ValueSource::Nodes(read.await),
-        Either::Right((result, _)) => {
-            *request = Some(pending);
-            ValueSource::Nodes(result)
-        }
+        let stored_values = entries.iterate_stored(0..entries.len()).take_while(fits);
+        let values = join_all(stored_values.map(read_value)).await;
+        self.envelopes.resolve_values(values.into_iter().map_while(|it| it).collect()).await
     }
 }

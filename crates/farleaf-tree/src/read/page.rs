@@ -28,7 +28,7 @@ pub(super) struct Page {
     pub(super) is_exhausted: bool,
     limit: usize,
     pub(super) entries: Entries,
-    /// Size of the overflow values that `entries` refers to.
+    /// Size of the references and envelopes in `entries`, and of their overflow values.
     pub(super) overflow_bytes: usize,
     /// The blocks before the first entry.
     empty_block_count: usize,
@@ -124,8 +124,9 @@ impl Page {
     fn count_overflow_bytes(&mut self, first_index: usize) {
         let values = (first_index..self.entries.len()).map(|index| self.entries.get_stored(index));
         let references = values.filter(|value| value.is_reference);
-        self.overflow_bytes +=
-            references.map(|value| decode_reference(value.bytes).0).sum::<usize>();
+        self.overflow_bytes += references
+            .map(|value| value.bytes.len() + decode_reference(value.bytes).0)
+            .sum::<usize>();
     }
 
     #[inline]
@@ -142,5 +143,22 @@ impl Page {
             false => span.low = copy_bytes(entries.get_key(0)),
         }
         *self = Self::new(span, self.is_reverse, self.limit);
+    }
+
+    /// Drops the entries, and moves the cursor past the first `count`. Returns whether any key is left in the span.
+    pub(super) fn skip_entries(&mut self, count: usize) -> bool {
+        let (key, mut span) = (self.entries.get_key(count - 1), self.span.clone());
+        let has_rest = match self.is_reverse {
+            true => {
+                span.high = copy_bytes(key);
+                *key > *span.low
+            }
+            false => {
+                span.low = join_key(key, &[0]);
+                !Probe::at(&span.low).is_after(&span.high)
+            }
+        };
+        *self = Self::new(span, self.is_reverse, self.limit);
+        has_rest
     }
 }

@@ -5,21 +5,26 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task;
 
 use farleaf_fabric::{Purpose, prefetch};
+use futures::channel::oneshot;
 use smallvec::SmallVec;
 
 use super::advance::advance_operation;
 use super::correction::step_left;
+use super::envelope::EnvelopeReader;
 use super::holder::HolderReader;
 use super::locator::{Location, Locator};
+use super::lookup::Lookup;
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::overflow::OverflowReader;
 use super::plan::{post_by_cache, post_by_location, restart_operation};
 use super::scan::LONG_PAGE_ENTRIES;
 use crate::cache::CachedRoute;
+use crate::entries::OwnedValue;
+use crate::key::copy_bytes;
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
 use crate::routes::{LeftLink, Routes};
@@ -29,7 +34,7 @@ pub(super) struct Scheduler {
     locator: Rc<Locator>,
     routes: Rc<Routes>,
     holder_reader: HolderReader,
-    overflow_reader: OverflowReader,
+    pub(super) overflow_reader: OverflowReader,
     #[expect(clippy::vec_box, reason = "an operation moves from queue to queue")]
     staged_operations: RefCell<Vec<Box<ReadOperation>>>,
     /// For each member, in the order of its frames.
@@ -38,14 +43,34 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     pub(super) fn new(locator: Rc<Locator>, routes: Rc<Routes>, writer: Rc<Writer>) -> Rc<Self> {
-        Rc::new(Self {
+        Rc::new_cyclic(|scheduler: &Weak<Self>| Self {
             holder_reader: HolderReader::new(locator.clone(), routes.clone(), writer.clone()),
-            overflow_reader: OverflowReader::new(locator.clone(), routes.clone(), writer),
+            overflow_reader: {
+                let scheduler = scheduler.clone();
+                let start_lookup = Rc::new(move |key: &[u8]| {
+                    scheduler
+                        .upgrade()
+                        .expect("tasks end with the session")
+                        .start_stored_lookup(key)
+                });
+                let envelopes = EnvelopeReader { routes: routes.clone(), start_lookup };
+                OverflowReader::new(locator.clone(), envelopes, writer)
+            },
             staged_operations: RefCell::default(),
             queues: (0..locator.session.get_member_count()).map(|_| RefCell::default()).collect(),
             locator,
             routes,
         })
+    }
+
+    /// Starts a lookup of the stored value of `key`. It drops its sender if the leaf is unresolved.
+    pub(super) fn start_stored_lookup(
+        self: &Rc<Self>,
+        key: &[u8],
+    ) -> oneshot::Receiver<Option<OwnedValue>> {
+        let (sender, receiver) = oneshot::channel();
+        self.start_operation(Job::Lookup(Lookup::for_task(copy_bytes(key), sender)));
+        receiver
     }
 
     pub(super) fn start_operation(self: &Rc<Self>, job: Job) {

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::rebuild::read_leaf;
 use super::selection::Leaf;
 use crate::entries::Entries;
+use crate::format::envelope::Envelope;
 use crate::format::overflow;
 use crate::lost_ranges::LostRanges;
 use crate::request::Bytes;
@@ -82,11 +83,17 @@ async fn read_entries(
     let (entries, mut result) = (read_leaf(survivors, leaf).await?.0.entries, Vec::new());
     for index in (0..entries.len()).filter(|&index| gaps.contains_key(entries.get_key(index))) {
         let stored = entries.get_stored(index);
-        let value = match stored.is_reference {
+        let value = match stored.is_overflow() {
             true => read_large_value(survivors, stored.bytes).await?,
             false => Some(stored.bytes.to_vec()),
         };
-        result.extend(value.map(|value| (Bytes::from_slice(entries.get_key(index)), value)));
+        // The decision of a batch is not known here, so an envelope yields both of its values.
+        let values = match value.as_deref().filter(|_| stored.is_envelope()).map(Envelope::decode) {
+            None => [value, None],
+            Some(envelope) => [false, true].map(|it| Some(envelope?.get_value(it)?.to_vec())),
+        };
+        let key = Bytes::from_slice(entries.get_key(index));
+        result.extend(values.into_iter().flatten().map(|value| (key.clone(), value)));
     }
     Ok(result)
 }

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bumpalo::Bump;
 use farleaf_fabric::{SeededBug, Ticket, Timestamp};
 use farleaf_pool::{Inbox, NoWritableNode, Priority};
 
@@ -75,9 +76,9 @@ impl BatchCommitter {
         // A commit that has waited for a transfer may have to be cancelled, which an edited image cannot be.
         let may_edit_blocks = transfers.is_none();
         let (references, large_values) = transfers.unwrap_or_default();
+        let (arena, values) = (Bump::new(), (&references[..], &large_values));
         let mut evaluation = Evaluation::default();
-        let mut results =
-            self.evaluate_batch(guard, &operations, (&references, &large_values), &mut evaluation);
+        let mut results = self.evaluate_batch(guard, &operations, values, &arena, &mut evaluation);
         let Evaluation { edits, changes, regrouping, .. } = &mut evaluation;
         HotRange::record_inserts(guard, edits, changes.insert_count, self.fabric.get_time());
         let initial_count = changes.has_shrunk.then(|| guard.get_image().get_entry_count());

@@ -9,15 +9,16 @@ use std::rc::Rc;
 use std::task;
 use std::time::Duration;
 
+use bumpalo::Bump;
 use farleaf_fabric::{Purpose, Ticket};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Lock, PendingCommit, PostedLock, is_lock_cached};
 use smallvec::SmallVec;
 
 use super::combiner::Combiner;
-use super::mutation::{Effect, apply_mutation};
+use super::mutation::apply_mutation;
 use crate::context::{Context, deref_to_context};
-use crate::entries::{Edit, StoredValue};
+use crate::entries::{Edit, Effect, StoredValue};
 use crate::format::geometry::HEADER_BYTES;
 use crate::format::image::decode_node;
 use crate::format::leaf_part::{LeafPart, PartDifference};
@@ -391,12 +392,14 @@ fn edit_blocks(
     let mut part = LeafPart::decode(header, view, &write.key)?;
     let position = part.node.entries.search_key(&write.key);
     let current = position.ok().map(|index| part.node.entries.get_stored(index));
-    current.is_none_or(|value| !value.is_reference).then_some(())?;
-    let (effect, result) = apply_mutation(write, current.map(|value| value.bytes));
+    current.is_none_or(|value| !value.is_overflow()).then_some(())?;
+    let (is_envelope, arena) = (current.is_some_and(StoredValue::is_envelope), Bump::new());
+    let (effect, result) = apply_mutation(write, current.map(|it| it.bytes), is_envelope, &arena);
     if effect == Effect::None || (effect == Effect::Remove && position.is_err()) {
         return Some((result, None));
     }
-    let value = effect.get_value().map(StoredValue::from_inline);
+    let is_reference = write.stores_envelope();
+    let value = effect.get_value().map(|bytes| StoredValue { bytes, is_reference });
     part.node.entries.apply_edits(&[Edit { key: &write.key, value }]);
     let difference = part.encode(view.checksum_key).or_else(|| part.encode_with_neighbors(view))?;
     let min_bytes = part.get_max_bytes() as f32 * MIN_BLOCK_FILL;

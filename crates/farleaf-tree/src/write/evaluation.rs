@@ -1,6 +1,7 @@
 //! The evaluation of a batch: which of its operations may be applied now, with which results, and the
 //! edits of the leaf that follow. The leaf itself does not change.
 
+use bumpalo::Bump;
 use farleaf_fabric::SeededBug;
 use farleaf_pool::NoWritableNode;
 use rustc_hash::FxHashMap;
@@ -8,14 +9,14 @@ use smallvec::SmallVec;
 
 use super::batch::BatchCommitter;
 use super::large_values::{LargeValues, Reference};
-use super::mutation::{Effect, apply_mutation, needs_value};
+use super::mutation::{apply_mutation, needs_value};
 use crate::delegation::is_overwrite;
-use crate::entries::{Edit, StoredValue};
+use crate::entries::{Edit, Effect, StoredValue};
 use crate::format::block::encode_excerpt;
 use crate::format::cursor::BlockCursor;
 use crate::key::{compare_keys, copy_bytes, count_common_bytes, get_coordinate};
 use crate::locks::Guard;
-use crate::operation::{Action, Operation, OperationResult, Redirect, Sender};
+use crate::operation::{Action, Operation, OperationResult, Redirect, Rejection, Sender};
 use crate::request::Write;
 use crate::structure::OverflowChanges;
 use crate::write_order::get_bucket;
@@ -63,14 +64,16 @@ struct Candidate<'a, 'b> {
     /// The bytes of `stored`, which are its large value if the write needs that.
     current: Option<&'b [u8]>,
     reference: &'a Reference,
+    /// It holds the values that writes compute.
+    arena: &'a Bump,
 }
 
 impl<'a> Evaluation<'a> {
-    /// Records that `key`, which no earlier edit exceeds, gets `value` in place of `stored`.
+    /// Records that the key of `write`, which no earlier edit exceeds, gets `value` in place of `stored`.
     #[inline]
     fn add_edit(
         &mut self,
-        key: &'a [u8],
+        write: &'a Write,
         stored: Option<StoredValue<'_>>,
         value: Option<StoredValue<'a>>,
     ) {
@@ -81,10 +84,10 @@ impl<'a> Evaluation<'a> {
         }
         let [old_length, length] = [stored, value].map(|it| Some(it?.bytes.len()));
         changes.insert_count += usize::from(stored.is_none() && value.is_some());
-        changes.has_grown |= length > old_length;
+        changes.has_grown |= length > old_length && !write.removes_envelope();
         changes.has_overwrite |= stored.is_some() && value.is_some();
         changes.has_shrunk |= stored.is_some() && value.is_none();
-        self.edits.push(Edit { key, value });
+        self.edits.push(Edit { key: &write.key, value });
     }
 }
 
@@ -97,6 +100,7 @@ impl BatchCommitter {
         guard: &mut Guard,
         operations: &'a [Operation],
         (references, large_values): (&'a [Reference], &LargeValues),
+        arena: &'a Bump,
         evaluation: &mut Evaluation<'a>,
     ) -> Vec<OperationResult> {
         evaluation.regrouping.stamp = self.structure.locks.order.get_stamp();
@@ -116,16 +120,21 @@ impl BatchCommitter {
             };
             let previous = edits.last().filter(|edit| compare_keys(edit.key, key).is_eq()).copied();
             let stored = previous.map_or_else(|| cursor.find_value(key), |edit| edit.value);
-            let current = stored.map(|it| match it.is_reference && write.is_none_or(needs_value) {
-                true => &large_values[it.bytes][..],
-                false => it.bytes,
-            });
+            let current =
+                stored.map(|it| match it.is_overflow() && write.is_none_or(needs_value) {
+                    true => &large_values[it.bytes][..],
+                    false => it.bytes,
+                });
             let Some(write) = write else {
-                results[index] = self.read_value(operation, current, evaluation);
+                results[index] = match stored.is_some_and(StoredValue::is_envelope) {
+                    true => OperationResult::Rejected(Rejection::Blocked),
+                    false => self.read_value(operation, current, evaluation),
+                };
                 continue;
             };
             let (edit_count, reference) = (edits.len(), references.get(index).unwrap_or(&None));
-            let candidate = Candidate { index, operation, write, stored, current, reference };
+            let candidate =
+                Candidate { index, operation, write, stored, current, reference, arena };
             results[index] = self.evaluate_write(guard, candidate, evaluation);
             if previous.is_some() && evaluation.edits.len() > edit_count {
                 evaluation.edits.swap_remove(edit_count - 1);
@@ -187,14 +196,15 @@ impl BatchCommitter {
         candidate: Candidate<'a, '_>,
         evaluation: &mut Evaluation<'a>,
     ) -> OperationResult {
-        let Candidate { operation, write, stored, current, reference, .. } = candidate;
+        let Candidate { operation, write, stored, current, reference, arena, .. } = candidate;
         let (order, history) = (&self.structure.locks.order, &guard.get_state().history);
         let (bucket, remote) = (get_bucket(&write.key), operation.get_remote());
         let is_current = remote.is_none_or(|remote| {
             order.is_current(history.get(), bucket, stored.is_some(), remote.sender.echo.get())
                 || self.fabric.has_bug(SeededBug("apply-without-echo"))
         });
-        let (mut effect, mut result) = apply_mutation(write, current);
+        let is_envelope = stored.is_some_and(StoredValue::is_envelope);
+        let (mut effect, mut result) = apply_mutation(write, current, is_envelope, arena);
         // A write whose condition fails is a read. The echo of a slow sender may never be current.
         if (!is_current || (!operation.was_parked && self.parked.is_blocked(bucket)))
             && (effect.is_applied() || operation.get_slow_delay().is_none())
@@ -212,7 +222,8 @@ impl BatchCommitter {
             return result;
         }
         let value = match reference {
-            None => effect.get_value().map(StoredValue::from_inline),
+            None => (effect.get_value())
+                .map(|bytes| StoredValue { bytes, is_reference: write.stores_envelope() }),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
             Some(Err(NoWritableNode)) => return self.structure.create_refusal(),
         };
@@ -223,7 +234,7 @@ impl BatchCommitter {
             self.supersede_puts((operation, bucket), stored, &mut evaluation.regrouping);
         }
         order.record_write(history, bucket, value.is_none(), operation.stamp);
-        evaluation.add_edit(&write.key, stored, value);
+        evaluation.add_edit(write, stored, value);
         result
     }
 
@@ -266,7 +277,8 @@ impl BatchCommitter {
         }) {
             self.fabric.count_event("slow_write_superseded");
             let write = put.get_write().expect("a put is a write");
-            let (_, result) = apply_mutation(write, Some(previous.take().unwrap_or_default()));
+            let current = Some(previous.take().unwrap_or_default());
+            let (_, result) = apply_mutation(write, current, false, &Bump::new());
             regrouping.superseded.push((put, result));
         }
     }

@@ -9,7 +9,7 @@ use super::batch::BatchCommitter;
 use super::mutation::needs_value;
 use crate::format::cursor::BlockCursor;
 use crate::format::node::Node;
-use crate::format::overflow::MAX_INLINE_BYTES;
+use crate::format::overflow::{MAX_INLINE_BYTES, mark_envelope};
 use crate::locks::Guard;
 use crate::operation::{Action, Operation};
 
@@ -22,11 +22,11 @@ pub(super) type LargeValues = BTreeMap<Vec<u8>, Vec<u8>>;
 /// Returns whether one of `operations` writes a large value, or needs one of the leaf of `guard`.
 #[inline]
 pub(super) fn needs_transfer(guard: &Guard, operations: &[Operation]) -> bool {
-    let is_reference =
-        |key| BlockCursor::new(guard.get_image()).find_value(key).is_some_and(|it| it.is_reference);
+    let is_overflow = |key| {
+        BlockCursor::new(guard.get_image()).find_value(key).is_some_and(|it| it.is_overflow())
+    };
     operations.iter().any(|it| {
-        get_large_value(it).is_some()
-            || (reads_value(it) && is_reference(it.action.get_probe().key))
+        get_large_value(it).is_some() || (reads_value(it) && is_overflow(it.action.get_probe().key))
     })
 }
 
@@ -62,9 +62,16 @@ impl BatchCommitter {
 
     /// Writes all large values at once, before it is known whose conditions hold.
     async fn write_large_values(&self, operations: &[Operation]) -> Vec<Reference> {
-        let write_value = async |operation| {
-            let (key, value) = get_large_value(operation)?;
-            Some(self.structure.overflow.write_value(key, value, Priority::Growth).await)
+        let write_value = async |operation: &Operation| {
+            let ((key, value), write) = get_large_value(operation).zip(operation.get_write())?;
+            let priority =
+                if write.removes_envelope() { Priority::Structure } else { Priority::Growth };
+            let mut reference = self.structure.overflow.write_value(key, value, priority).await;
+            reference
+                .iter_mut()
+                .filter(|_| write.stores_envelope())
+                .for_each(|it| mark_envelope(it));
+            Some(reference)
         };
         join_all(operations.iter().map(write_value)).await
     }
@@ -84,7 +91,7 @@ impl BatchCommitter {
             operations.iter().filter(|it| reads_value(it)).map(|it| it.action.get_probe().key);
         let positions = keys.filter_map(|key| node.entries.search_key(key).ok());
         let positions: BTreeSet<_> =
-            positions.filter(|&position| node.entries.get_stored(position).is_reference).collect();
+            positions.filter(|&position| node.entries.get_stored(position).is_overflow()).collect();
         let read_value = async |position| {
             let (key, reference) =
                 (node.entries.get_key(position), node.entries.get_value(position));

@@ -34,4 +34,6 @@ mod rerouting;
 mod router;
 mod serving;
 
+pub(crate) use self::mutation::apply_mutation;
+pub use self::mutation::parse_integer;
 pub(crate) use self::router::Writer;

@@ -1,56 +1,90 @@
 //! The effect of one write on the value of its key.
 
+use bumpalo::Bump;
+
+use crate::entries::Effect;
+use crate::format::envelope::{Envelope, EnvelopeKind};
+use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::key::copy_bytes;
-use crate::operation::OperationResult;
-use crate::request::{Condition, Write};
+use crate::operation::{OperationResult, Rejection};
+use crate::request::{BatchStep, Condition, Write};
 
 /// Returns whether the result of `write` depends on the current value, and not only on its presence.
 #[inline]
 pub(super) fn needs_value(write: &Write) -> bool {
-    write.return_previous || matches!(write.condition, Condition::Equals(_))
-}
-
-/// What a mutation does to the stored value of its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Effect<'a> {
-    /// Its condition has failed, so it counts as a read.
-    None,
-    Store(&'a [u8]),
-    /// The key may be absent already.
-    Remove,
-}
-
-impl<'a> Effect<'a> {
-    pub(super) fn is_applied(self) -> bool {
-        self != Self::None
-    }
-
-    /// Returns the value that it stores.
-    pub(super) fn get_value(self) -> Option<&'a [u8]> {
-        if let Self::Store(value) = self { Some(value) } else { None }
-    }
+    write.return_previous
+        || !matches!(write.condition, Condition::Always | Condition::Absent | Condition::Present)
 }
 
 /// Returns the effect of `write` on the `current` value of its key, and its result. Every path of a write
-/// decides by this pure function.
+/// decides by this pure function. `current` is an envelope if `is_envelope`, and a computed value is put in `arena`.
 #[inline]
-pub(super) fn apply_mutation<'a>(
+pub(crate) fn apply_mutation<'a>(
     write: &'a Write,
     current: Option<&[u8]>,
+    is_envelope: bool,
+    arena: &'a Bump,
 ) -> (Effect<'a>, OperationResult) {
-    let applied = match &write.condition {
-        Condition::Always => true,
-        Condition::Absent => current.is_none(),
-        Condition::Present => current.is_some(),
-        Condition::Equals(expected) => current == Some(expected),
+    let apply_if = |is_applied| match is_applied {
+        true => Effect::for_value(write.value.as_deref()),
+        false => Effect::None,
+    };
+    let effect = match write.condition {
+        Condition::BatchStep(BatchStep::Replace { id, is_committed, .. }) => {
+            let envelope = current.filter(|_| is_envelope).and_then(Envelope::decode);
+            apply_if(envelope.is_some_and(|envelope| {
+                envelope.id == id && (envelope.kind == EnvelopeKind::Committed) == is_committed
+            }))
+        }
+        _ if is_envelope => return (Effect::None, OperationResult::Rejected(Rejection::Blocked)),
+        Condition::Always => apply_if(true),
+        Condition::Absent => apply_if(current.is_none()),
+        Condition::Present => apply_if(current.is_some()),
+        Condition::Equals(ref expected) => apply_if(current == Some(expected)),
+        Condition::Increment(amount) => return add_amount(current, amount, arena),
+        Condition::BatchStep(BatchStep::Prepare) => {
+            wrap_value(write.value.as_deref().unwrap_or_default(), current, arena)
+        }
     };
     let previous = current.filter(|_| write.return_previous).map(copy_bytes);
-    let effect = match &write.value {
-        _ if !applied => Effect::None,
-        Some(value) => Effect::Store(value),
-        None => Effect::Remove,
-    };
-    (effect, OperationResult::Written { applied, existed: current.is_some(), previous })
+    let (applied, existed) = (effect.is_applied(), current.is_some());
+    (effect, OperationResult::Written { applied, existed, previous })
+}
+
+/// Parses a decimal integer in its shortest form, as Redis does: without a plus sign, a space or a leading zero.
+pub fn parse_integer(text: &[u8]) -> Option<i64> {
+    matches!(text, [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..]).then_some(())?;
+    str::from_utf8(text).ok()?.parse().ok()
+}
+
+fn add_amount<'a>(
+    current: Option<&[u8]>,
+    amount: i64,
+    arena: &'a Bump,
+) -> (Effect<'a>, OperationResult) {
+    let number = current.map_or(Some(0), parse_integer).ok_or(Rejection::NotInteger);
+    match number.and_then(|number| number.checked_add(amount).ok_or(Rejection::Overflow)) {
+        Ok(sum) => {
+            let text = arena.alloc_str(itoa::Buffer::new().format(sum));
+            (Effect::Store(text.as_bytes()), OperationResult::Sum(sum))
+        }
+        Err(rejection) => (Effect::None, OperationResult::Rejected(rejection)),
+    }
+}
+
+/// Stores the envelope in `bytes` with `current` as its previous value. Overflow nodes are written before the
+/// evaluation, so a large envelope must have that value already.
+#[cold]
+fn wrap_value<'a>(bytes: &'a [u8], current: Option<&[u8]>, arena: &'a Bump) -> Effect<'a> {
+    let Some(envelope) = Envelope::decode(bytes) else { return Effect::None };
+    if envelope.previous == current {
+        return Effect::Store(bytes);
+    }
+    let corrected = Envelope { previous: current, ..envelope }.encode();
+    match bytes.len().max(corrected.len()) <= MAX_INLINE_BYTES {
+        true => Effect::Store(arena.alloc_slice_copy(&corrected)),
+        false => Effect::None,
+    }
 }
 
 #[cfg(test)]
@@ -77,9 +111,37 @@ mod tests {
                     let (existed, previous) = (current.is_some(), current.map(copy_bytes));
                     let result = OperationResult::Written { applied, existed, previous };
                     let effect = if applied { effect } else { Effect::None };
-                    assert_eq!(apply_mutation(&write, current), (effect, result));
+                    assert_eq!(
+                        apply_mutation(&write, current, false, &Bump::new()),
+                        (effect, result)
+                    );
                 }
             }
+        }
+    }
+
+    #[test]
+    fn an_increment_needs_a_canonical_integer_and_a_sum_in_range() {
+        let not_integers = ["", "-", "-0", "+1", "01", " 1", "1 ", "1.0", "9223372036854775808"];
+        let cases = [
+            (None, -3, Ok(-3)),
+            (Some("0"), 0, Ok(0)),
+            (Some("-10"), 11, Ok(1)),
+            (Some("-9223372036854775807"), -1, Ok(i64::MIN)),
+            (Some("-9223372036854775808"), -1, Err(Rejection::Overflow)),
+            (Some("1"), i64::MAX, Err(Rejection::Overflow)),
+        ];
+        let failures = not_integers.map(|text| (Some(text), 1, Err(Rejection::NotInteger)));
+        for (current, amount, expected) in cases.into_iter().chain(failures) {
+            let (write, arena) = (Write::for_increment(copy_bytes(b"key"), amount), Bump::new());
+            let (effect, result) =
+                apply_mutation(&write, current.map(str::as_bytes), false, &arena);
+            let text = expected.ok().map(|sum| sum.to_string());
+            assert_eq!(effect.get_value(), text.as_deref().map(str::as_bytes), "{current:?}");
+            assert_eq!(
+                result,
+                expected.map_or_else(OperationResult::Rejected, OperationResult::Sum)
+            );
         }
     }
 }

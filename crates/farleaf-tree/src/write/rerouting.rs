@@ -58,7 +58,7 @@ impl Writer {
 
     pub(super) async fn retry_refused_writes(self: Rc<Self>) {
         loop {
-            for id in self.wait_for_refused_writes().await {
+            for id in self.refused_writes.take_items().await {
                 self.spawner.spawn(self.clone().retry_refused_write(id));
             }
         }

@@ -1,0 +1,154 @@
+//! Reduces an atomic batch to one write per key, and ties those writes to one moment.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use farleaf_tree::{BatchOperation, BatchOutcome, Error, Response, WriteBatch};
+
+use crate::history::History;
+use crate::operation::{
+    Certainty, Effect, Interval, Operation, Origin, Outcome, Requirement, State, ValueId,
+};
+use crate::violation::ViolationKind;
+use crate::writes::{convert_write, interpret_result};
+
+/// What the results of a batch show about one key.
+#[derive(Clone, Default)]
+struct KeyTrace {
+    /// What they require of the state before the batch.
+    requirements: Vec<Requirement>,
+    /// The state that the batch has given the key so far.
+    written: Option<State>,
+}
+
+impl KeyTrace {
+    /// Adds an operation, and returns `false` if the earlier writes of the batch contradict its `requirement`.
+    fn add_operation(&mut self, requirement: Requirement, effect: Effect) -> bool {
+        self.requirements.extend(self.written.is_none().then_some(requirement));
+        let is_consistent = self.written.is_none_or(|state| requirement.accepts(state));
+        if effect != Effect::None {
+            self.written = Some(effect.apply(None));
+        }
+        is_consistent
+    }
+}
+
+impl<K: Ord + Clone + Debug> History<K> {
+    fn create_batch_origin(&mut self) -> Origin {
+        self.batch_count += 1;
+        Origin::Batch(self.batch_count - 1)
+    }
+
+    /// Records a batch that was acknowledged with `outcome`.
+    pub(crate) fn record_batch(
+        &mut self,
+        interval: Interval,
+        (batch, outcome): (&WriteBatch, &BatchOutcome),
+        convert_key: impl Fn(&[u8]) -> K,
+    ) {
+        let Some(traces) = trace_keys(batch, outcome) else {
+            let details = format!("{interval:?}: {outcome:?} answers {batch:?}");
+            return self.report(ViolationKind::ContradictoryResponse, details);
+        };
+        let read = Operation::from_read(interval, None, self.create_batch_origin());
+        for (key, KeyTrace { mut requirements, written }) in traces {
+            // The checker takes one requirement per operation. The write gets the most exact one.
+            requirements.sort_by_key(|it| match it {
+                Requirement::Any => 0,
+                Requirement::Absent | Requirement::Equals(_) => 2,
+                _ => 1,
+            });
+            let mut effect = written.map_or(Effect::None, Effect::from_state);
+            for requirement in requirements.into_iter().rev() {
+                let effect = std::mem::replace(&mut effect, Effect::None);
+                self.operations.push((convert_key(key), Operation { requirement, effect, ..read }));
+            }
+        }
+    }
+
+    /// Records a batch that has failed with `outcome`. Each of its groups may have taken effect or not.
+    pub(crate) fn record_failed_batch(
+        &mut self,
+        interval: Interval,
+        (batch, outcome): (&WriteBatch, Outcome),
+        convert_key: impl Fn(&[u8]) -> K,
+    ) {
+        for group in batch.iterate_groups() {
+            let (origin, mut effects) = (self.create_batch_origin(), BTreeMap::new());
+            for operation in group {
+                if let BatchOperation::Write(write) = operation {
+                    let net = effects.entry(&write.key[..]).or_insert(Effect::None);
+                    *net = net.combine(convert_write(write).1);
+                }
+            }
+            self.operations.extend(effects.into_iter().map(|(key, effect)| {
+                let requirement = effect.get_requirement();
+                let write = Operation::from_write(interval, requirement, effect, outcome, origin);
+                (convert_key(key), write)
+            }));
+        }
+    }
+
+    /// A batch of which one value was read has taken effect on all of its keys by the end of that read.
+    /// `self.operations` must be sorted by key.
+    pub(crate) fn synchronize_batches(&mut self) {
+        let mut observed_at = vec![u64::MAX; self.batch_count as usize];
+        for group in self.operations.chunk_by(|left, right| left.0 == right.0) {
+            if !group.iter().any(|(_, operation)| matches!(operation.origin, Origin::Batch(_))) {
+                continue;
+            }
+            let operations = Vec::from_iter(group.iter().map(|(_, operation)| *operation));
+            for (write, end) in crate::linearizability::list_observed_writes(&operations) {
+                if let Origin::Batch(index) = write.origin {
+                    observed_at[index as usize] = observed_at[index as usize].min(end);
+                }
+            }
+        }
+        for (_, operation) in &mut self.operations {
+            if let Origin::Batch(index) = operation.origin
+                && let end = observed_at[index as usize]
+                && end < u64::MAX
+            {
+                let Interval { start, end: return_time } = operation.interval;
+                operation.interval.end = end.clamp(start, return_time);
+                operation.certainty = Certainty::Happened;
+            }
+        }
+    }
+}
+
+/// Returns `None` if `outcome` contradicts itself or `batch`.
+fn trace_keys<'a>(
+    batch: &'a WriteBatch,
+    outcome: &BatchOutcome,
+) -> Option<BTreeMap<&'a [u8], KeyTrace>> {
+    let (mut traces, mut results) = (BTreeMap::<_, KeyTrace>::new(), &outcome.results[..]);
+    let has_failed = |result: &Result<Response, Error>| {
+        matches!(result, Err(_) | Ok(Response::Written { applied: false, .. }))
+    };
+    for group in batch.iterate_groups() {
+        let (results, mut undo_log) = (results.split_off(..group.len())?, Vec::new());
+        for (operation, result) in group.iter().zip(results) {
+            let (requirement, effect) = match (operation, result) {
+                (BatchOperation::Get(_), Ok(Response::Value(value))) => (
+                    Requirement::from_state(value.as_deref().map(ValueId::from_bytes)),
+                    Effect::None,
+                ),
+                (BatchOperation::Get(_), _) => return None,
+                (BatchOperation::Write(write), _) => interpret_result(write, result)?,
+                (BatchOperation::Check(write), _) => {
+                    (interpret_result(write, result)?.0, Effect::None)
+                }
+            };
+            let trace = traces.entry(&operation.get_key()[..]).or_default();
+            undo_log.push((&operation.get_key()[..], trace.written));
+            trace.add_operation(requirement, effect).then_some(())?;
+        }
+        for (key, written) in undo_log.into_iter().rev().filter(|_| results.iter().any(has_failed))
+        {
+            traces.get_mut(key)?.written = written;
+        }
+    }
+    (results.is_empty() && outcome.applied != outcome.results.iter().any(has_failed))
+        .then_some(traces)
+}

@@ -1,0 +1,167 @@
+//! Random increments and atomic batches, and transfers between accounts whose sum is always 0.
+
+use std::ops::Bound;
+
+use farleaf_tree::{
+    BatchOperation, Bytes, Error, KeyRange, Request, Response, Write, WriteBatch, parse_integer,
+};
+use fastrand::Rng;
+
+use super::{Workload, choose};
+
+/// Other keys start with a lower byte.
+const COUNTER_PREFIX: u8 = 254;
+/// Only transfers change these keys.
+const ACCOUNT_PREFIX: u8 = 255;
+/// The history checker searches the sums of the unknown increments of a key, so there are few amounts.
+const AMOUNTS: &[i64] = &[1, 1, 1, 2];
+
+/// With more pending requests no counter is reset, since the checker is slow on many overlapping equal values.
+const MAX_CONCURRENCY_WITH_RESETS: usize = 24;
+
+/// The share of increments and batches in a workload.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AtomicShape {
+    /// The percentage of the requests that increment or overwrite a counter.
+    pub counter_percent: u8,
+    /// That of the batches of any operations on the keys of the workload.
+    pub batch_percent: u8,
+    /// That of the batches that transfer between accounts, or read all of them.
+    pub transfer_percent: u8,
+    /// The number of counters, and of accounts.
+    pub key_count: u8,
+    /// Whether counters are also overwritten and deleted.
+    pub resets_counters: bool,
+}
+
+impl AtomicShape {
+    /// Draws a shape for up to `concurrency` pending requests. Half of them have neither increments nor batches.
+    pub fn generate(random: &mut Rng, concurrency: usize) -> Self {
+        let shape = Self {
+            counter_percent: choose(random, &[0, 0, 5, 20]),
+            batch_percent: choose(random, &[0, 5, 20, 40]),
+            transfer_percent: choose(random, &[0, 0, 5, 20]),
+            key_count: choose(random, &[4, 8, 20]),
+            resets_counters: concurrency <= MAX_CONCURRENCY_WITH_RESETS,
+        };
+        if random.bool() { shape } else { Self::default() }
+    }
+
+    /// Returns the batch that reads every account.
+    pub fn create_audit(&self) -> Request {
+        let mut batch = WriteBatch::new();
+        (0..self.key_count).for_each(|index| _ = batch.get([ACCOUNT_PREFIX, index]));
+        Request::Batch(batch)
+    }
+
+    /// Returns whether the workload has batches.
+    pub fn has_batches(&self) -> bool {
+        self.batch_percent + self.transfer_percent > 0
+    }
+
+    /// Returns the lowest of the keys that only increments may change, if there are any.
+    fn get_protected_prefix(&self) -> Option<u8> {
+        (self.key_count > 0).then_some(if self.resets_counters {
+            ACCOUNT_PREFIX
+        } else {
+            COUNTER_PREFIX
+        })
+    }
+
+    pub(super) fn is_protected(&self, key: &[u8]) -> bool {
+        self.get_protected_prefix().is_some_and(|prefix| key.first() >= Some(&prefix))
+    }
+
+    pub(super) fn exclude_protected_keys(&self, mut range: KeyRange) -> KeyRange {
+        if let (Bound::Unbounded, Some(prefix)) = (&range.end, self.get_protected_prefix()) {
+            range.end = Bound::Excluded(Bytes::from_slice(&[prefix]));
+        }
+        range
+    }
+}
+
+/// Panics if `request` has read the accounts, and their sum is not 0.
+pub(crate) fn check_audit(request: &Request, result: &Result<Response, Error>) {
+    let is_read = |it: &BatchOperation| matches!(it, BatchOperation::Get(key) if key.first() == Some(&ACCOUNT_PREFIX));
+    if let (Request::Batch(batch), Ok(Response::Batch(outcome))) = (request, result)
+        && batch.get_operations().iter().all(is_read)
+    {
+        let balances = Vec::from_iter(outcome.results.iter().map(|result| match result {
+            Ok(Response::Value(value)) => value.as_deref().map_or(Some(0), parse_integer),
+            _ => None,
+        }));
+        let sum: Option<i64> = balances.iter().copied().sum();
+        assert_eq!(sum, Some(0), "transfers have changed the sum of the accounts: {balances:?}");
+    }
+}
+
+impl Workload {
+    /// Returns an increment or a batch, or `None` if the next request is of another kind.
+    pub(super) fn generate_atomic_request(&mut self) -> Option<Request> {
+        let AtomicShape { counter_percent, batch_percent, transfer_percent, key_count, .. } =
+            self.atomic_shape;
+        let draw = (key_count > 0).then(|| self.random.u8(..100))?;
+        if draw < counter_percent {
+            Some(self.generate_counter_request())
+        } else if draw < counter_percent + batch_percent {
+            Some(Request::Batch(self.generate_batch()))
+        } else {
+            (draw < counter_percent + batch_percent + transfer_percent)
+                .then(|| self.generate_transfer())
+        }
+    }
+
+    fn generate_counter_request(&mut self) -> Request {
+        let key =
+            Bytes::from_slice(&[COUNTER_PREFIX, self.random.u8(..self.atomic_shape.key_count)]);
+        let write = match self.random.u8(..24) {
+            0..4 => return Request::Get(key),
+            4 if self.atomic_shape.resets_counters => Write::for_delete(key),
+            5 if self.atomic_shape.resets_counters => {
+                let value = choose(&mut self.random, &["", "", "", "x"]).to_owned()
+                    + &self.random.u32(..).to_string();
+                Write { value: Some(value.as_bytes().into()), ..Write::for_delete(key) }
+            }
+            _ => Write::for_increment(key, choose(&mut self.random, AMOUNTS)),
+        };
+        Request::Write(write)
+    }
+
+    fn generate_batch(&mut self) -> WriteBatch {
+        let mut batch = WriteBatch::new();
+        for _ in 0..choose(&mut self.random, &[1, 2, 2, 2, 3, 3, 5, 12]) {
+            let partition = self.random.u8(..self.shape.partition_count);
+            let request = match self.random.u8(..16) {
+                0 if self.atomic_shape.counter_percent > 0 => self.generate_counter_request(),
+                0..3 => Request::Get(self.choose_known_key(partition)),
+                draw => self.generate_write(partition, draw < 5),
+            };
+            batch.push(match request {
+                Request::Write(write) if self.random.u8(..12) == 0 => BatchOperation::Check(write),
+                Request::Write(write) => BatchOperation::Write(write),
+                Request::Get(key) => BatchOperation::Get(key),
+                _ => unreachable!("{request:?} is not for one key"),
+            });
+            if self.random.u8(..6) == 0 {
+                batch.start_group();
+            }
+        }
+        batch
+    }
+
+    fn generate_transfer(&mut self) -> Request {
+        // No balance recurs, which keeps the search of the checker short.
+        let pair_count = self.atomic_shape.key_count / 2;
+        let [source, target] =
+            [0, 1].map(|it| [ACCOUNT_PREFIX, 2 * self.random.u8(..pair_count) + it]);
+        match self.random.u8(..8) {
+            0 => self.atomic_shape.create_audit(),
+            1 | 2 => Request::Get(Bytes::from_slice(&target)),
+            _ => {
+                let mut batch = WriteBatch::new();
+                batch.increment(source, -1).increment(target, 1);
+                Request::Batch(batch)
+            }
+        }
+    }
+}

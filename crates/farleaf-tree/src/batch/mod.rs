@@ -1,0 +1,29 @@
+//! Atomic batches, as a layer of single-key writes, which are its *steps*.
+//!
+//! The *anchor* of a batch is its lowest key. Its [envelope](crate::format::envelope) alone decides the batch.
+//!
+//! 1. The owner wraps the value of the anchor in a pending envelope.
+//! 2. It wraps the values of the other keys in intents. An envelope blocks all other writes to its key.
+//! 3. It evaluates the batch on the wrapped values, and corrects the intents whose effect it had mispredicted.
+//! 4. It replaces the pending envelope with a commit record. That is the commit, and is acknowledged.
+//! 5. It *settles* the batch: it replaces the intents with their values, and then the commit record.
+//!
+//! Any worker can abort a batch by unwrapping its pending envelope, and settle one that is decided. Each of those
+//! steps is conditional on the id of the batch, which no other attempt has. So an intent whose anchor lacks that id is
+//! aborted for good, and no answer depends on a lease or a clock (journal/atomic-batches.md).
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `owner` | Steps 1 to 5 |
+//! | `evaluation` | The results and the new values of a batch |
+//! | `blocked` | The writes that an envelope blocks, and when they abort its batch |
+//! | `settlement` | Finishing the batch of any envelope |
+
+mod blocked;
+mod evaluation;
+mod owner;
+mod settlement;
+
+pub(crate) use self::blocked::BlockedWrites;
+pub(crate) use self::owner::BatchOwner;
+pub(crate) use self::settlement::Settler;

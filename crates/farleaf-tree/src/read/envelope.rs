@@ -1,0 +1,163 @@
+//! Reads of the keys of running [batches](crate::batch). They never wait for a batch, and never write.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use farleaf_fabric::SeededBug;
+use futures::channel::oneshot;
+use futures::future::join_all;
+
+use crate::entries::OwnedValue;
+use crate::format::envelope::{Envelope, EnvelopeKind};
+use crate::key::copy_bytes;
+use crate::request::{BatchId, Cause, Error};
+use crate::routes::Routes;
+
+/// Starts a lookup of a stored value. It drops its sender if the leaf is unresolved.
+pub(super) type StoredLookup = Rc<dyn Fn(&[u8]) -> oneshot::Receiver<Option<OwnedValue>>>;
+
+/// The state of a batch, as its anchor shows it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Undecided,
+    Committed,
+    /// It has aborted, or none of its intents with an effect is left.
+    Finished,
+}
+
+/// The bytes of an envelope that was read from the pool.
+pub(crate) struct StoredEnvelope(pub(super) Vec<u8>);
+
+impl StoredEnvelope {
+    pub(crate) fn decode(&self) -> Envelope<'_> {
+        Envelope::decode(&self.0).expect("a checksum has validated the envelope")
+    }
+}
+
+/// A value with the contents of its overflow nodes.
+pub(super) enum FullValue {
+    /// `None` is an absent key.
+    Plain(Option<Vec<u8>>),
+    Envelope(StoredEnvelope),
+}
+
+#[derive(Clone)]
+pub(crate) struct EnvelopeReader {
+    pub(super) routes: Rc<Routes>,
+    pub(super) start_lookup: StoredLookup,
+}
+
+impl EnvelopeReader {
+    /// Returns the envelope that `key` has now.
+    pub(crate) async fn read_envelope(&self, key: &[u8]) -> Result<Option<StoredEnvelope>, Error> {
+        Ok(match self.read_value(key, false).await? {
+            FullValue::Envelope(envelope) => Some(envelope),
+            FullValue::Plain(_) => None,
+        })
+    }
+
+    pub(crate) async fn read_decision(
+        &self,
+        anchor: &[u8],
+        id: BatchId,
+    ) -> Result<Decision, Error> {
+        let stored = self.read_envelope(anchor).await?;
+        Ok(match stored.as_ref().map(StoredEnvelope::decode).filter(|it| it.id == id) {
+            Some(Envelope { kind: EnvelopeKind::Committed, .. }) => Decision::Committed,
+            Some(_) => Decision::Undecided,
+            None => Decision::Finished,
+        })
+    }
+
+    /// Reads `key`. Without `needs_plain_value`, it reports every key without an envelope as absent.
+    async fn read_value(&self, key: &[u8], needs_plain_value: bool) -> Result<FullValue, Error> {
+        let context = &self.routes;
+        if context.worker.pending.is_key_lost(key) {
+            return Err(Error::DataLost);
+        }
+        loop {
+            let stored = (self.start_lookup)(key).await;
+            let stored = stored.map_err(|_| Error::NotApplied(Cause::NoBackup))?;
+            let Some(stored) =
+                stored.filter(|it| needs_plain_value || it.as_stored().is_envelope())
+            else {
+                return Ok(FullValue::Plain(None));
+            };
+            if let Some(value) = self.read_full_value(key, stored).await {
+                return Ok(value);
+            }
+        }
+    }
+
+    /// Returns `None` if `stored` was replaced and its overflow nodes were reused.
+    pub(super) async fn read_full_value(
+        &self,
+        key: &[u8],
+        stored: OwnedValue,
+    ) -> Option<FullValue> {
+        let is_envelope = stored.as_stored().is_envelope();
+        let bytes = match stored.as_stored().is_overflow() {
+            true => self.routes.read_overflow(key, &stored.bytes).await?,
+            false => stored.bytes,
+        };
+        Some(match is_envelope {
+            true => FullValue::Envelope(StoredEnvelope(bytes)),
+            false => FullValue::Plain(Some(bytes)),
+        })
+    }
+
+    /// Returns for each key a value that it has had since `entries` was read. Each anchor is read once.
+    pub(super) async fn resolve_values(
+        &self,
+        entries: Vec<(&[u8], FullValue)>,
+    ) -> Vec<Result<Option<Vec<u8>>, Error>> {
+        let batches = BTreeSet::from_iter(entries.iter().filter_map(|(_, value)| {
+            let FullValue::Envelope(stored) = value else { return None };
+            Some((stored.decode().id, stored.decode().get_anchor()?))
+        }));
+        let read_decision = async |(id, anchor)| (id, self.read_decision(anchor, id).await);
+        let decisions = BTreeMap::from_iter(join_all(batches.into_iter().map(read_decision)).await);
+        let resolve_value = async |(key, value)| match value {
+            FullValue::Plain(value) => Ok(value),
+            FullValue::Envelope(stored) => {
+                self.resolve_envelope(key, stored.decode(), &decisions).await
+            }
+        };
+        join_all(entries.into_iter().map(resolve_value)).await
+    }
+
+    async fn resolve_envelope(
+        &self,
+        key: &[u8],
+        envelope: Envelope<'_>,
+        decisions: &BTreeMap<BatchId, Result<Decision, Error>>,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let context = &self.routes;
+        if !context.session.directory.is_live(envelope.id.lease) {
+            context.abandoned_keys.add_item(copy_bytes(key));
+        }
+        let decision = match envelope.kind {
+            EnvelopeKind::Intent if !context.fabric.has_bug(SeededBug("read-without-anchor")) => {
+                decisions[&envelope.id].clone()?
+            }
+            _ => Decision::Undecided,
+        };
+        if decision == Decision::Undecided
+            || (decision == Decision::Finished
+                && context.fabric.has_bug(SeededBug("skip-second-intent-read")))
+        {
+            return Ok(envelope.get_initial_value().map(<[u8]>::to_vec));
+        }
+        // The intent may have been corrected before the commit, or settled after it.
+        context.fabric.count_event("intent_read_again");
+        Ok(match self.read_value(key, true).await? {
+            FullValue::Plain(value) => value,
+            FullValue::Envelope(stored) => match stored.decode() {
+                current if current.id == envelope.id => {
+                    current.get_value(decision == Decision::Committed).map(<[u8]>::to_vec)
+                }
+                later => later.get_initial_value().map(<[u8]>::to_vec),
+            },
+        })
+    }
+}

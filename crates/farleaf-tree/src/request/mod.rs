@@ -1,0 +1,150 @@
+//! The operations of the index, their results and their errors.
+
+mod batch;
+mod error;
+mod response;
+mod write;
+
+use std::ops::Bound;
+
+pub use self::batch::{BatchOperation, WriteBatch};
+pub use self::error::{
+    Cause, Error, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES,
+};
+use self::error::{check_key, check_value};
+pub use self::response::{BatchOutcome, Response};
+pub(crate) use self::write::{BatchId, BatchStep};
+pub use self::write::{Condition, Write};
+use crate::entries::Entries;
+pub use crate::key::Bytes;
+use crate::key::{Probe, compare_keys, copy_bytes, join_key};
+
+/// A range of keys. An inverted range is empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyRange {
+    /// The lower bound.
+    pub start: Bound<Bytes>,
+    /// The upper bound.
+    pub end: Bound<Bytes>,
+}
+
+/// A range as an inclusive low key and an exclusive high key, which is empty for infinity.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Span {
+    pub(crate) low: Bytes,
+    pub(crate) high: Bytes,
+}
+
+impl Span {
+    pub(crate) fn ends_after(&self, other: &Self) -> bool {
+        Probe::below(&self.high).is_after(&other.high)
+    }
+
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        !Probe::at(&self.low).is_after(&other.high) && !Probe::at(&other.low).is_after(&self.high)
+    }
+}
+
+impl KeyRange {
+    #[inline]
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        [&self.start, &self.end].into_iter().try_for_each(|bound| match bound {
+            Bound::Included(key) | Bound::Excluded(key) => check_key(key),
+            Bound::Unbounded => Ok(()),
+        })
+    }
+
+    /// Returns `None` if the range is empty.
+    pub(crate) fn to_span(&self) -> Option<Span> {
+        let low = match &self.start {
+            Bound::Unbounded => Bytes::new(),
+            Bound::Included(key) => copy_bytes(key),
+            Bound::Excluded(key) => join_key(key, &[0]),
+        };
+        let high = match &self.end {
+            Bound::Unbounded => return Some(Span { low, high: Bytes::new() }),
+            Bound::Included(key) => join_key(key, &[0]),
+            Bound::Excluded(key) => copy_bytes(key),
+        };
+        compare_keys(&low, &high).is_lt().then_some(Span { low, high })
+    }
+}
+
+/// One operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Reads one key. The response is [`Response::Value`].
+    Get(Bytes),
+    /// Changes one key. The response is [`Response::Written`], or [`Response::Counter`] for an increment.
+    Write(Write),
+    /// Reads and changes any keys atomically. The response is [`Response::Batch`].
+    Batch(WriteBatch),
+    /// Reads one page of a range. The response is [`Response::Page`].
+    Scan {
+        /// The keys to read.
+        range: KeyRange,
+        /// Whether to start at the upper bound and descend.
+        reverse: bool,
+        /// The largest number of entries, at least 1. A page also ends at about 1 MiB, or
+        /// after a quarter of the timeout.
+        limit: usize,
+    },
+    /// Deletes a range, not atomically. The response is [`Response::Deleted`]. The timeout applies
+    /// to each step, so a large range can take longer. It stops if it is cancelled.
+    DeleteRange(KeyRange),
+    /// Stores entries whose keys ascend strictly, not atomically, in dense leaves. It replaces
+    /// existing values. The response is [`Response::Loaded`]. About 1 MiB per request is efficient.
+    Load(Entries),
+}
+
+impl Request {
+    /// Returns whether the request can only remove entries.
+    #[inline]
+    pub fn is_delete(&self) -> bool {
+        matches!(self, Self::Write(Write { value: None, .. }) | Self::DeleteRange(_))
+    }
+
+    /// Returns whether release 0.5.0, which may share a pool of format level 3, cannot handle the request.
+    #[inline]
+    pub(crate) fn needs_level_4(&self) -> bool {
+        matches!(
+            self,
+            Self::Batch(_) | Self::Write(Write { condition: Condition::Increment(_), .. })
+        )
+    }
+
+    #[inline]
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        match self {
+            Self::Get(key) => check_key(key),
+            Self::Write(write) => write.validate(),
+            Self::Batch(batch) => batch.validate(),
+            Self::Scan { limit: 0, .. } => Err(Error::InvalidRequest("the limit of a scan is 0")),
+            Self::Scan { range, .. } | Self::DeleteRange(range) => range.validate(),
+            Self::Load(entries) => {
+                let (mut previous_key, mut is_sorted) = (None, true);
+                for (key, value) in entries.iter() {
+                    check_key(key)?;
+                    check_value(value)?;
+                    let previous_key = previous_key.replace(key);
+                    is_sorted &= previous_key.is_none_or(|left| compare_keys(left, key).is_lt());
+                }
+                is_sorted
+                    .then_some(())
+                    .ok_or(Error::InvalidRequest("the keys of a load do not ascend strictly"))
+            }
+        }
+    }
+}
+
+/// A finished request.
+#[derive(Debug)]
+pub struct Completion {
+    /// The tag that the request was submitted with.
+    pub tag: u64,
+    /// The result.
+    pub result: Result<Response, Error>,
+    /// Sequential round trips of a read. For a write, its latency divided by the average frame
+    /// round trip.
+    pub round_trips: u32,
+}

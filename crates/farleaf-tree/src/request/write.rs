@@ -1,0 +1,120 @@
+//! Conditional writes of one key.
+
+use farleaf_fabric::LeaseId;
+
+use super::error::{Error, check_key, check_value};
+use crate::key::{Bytes, copy_bytes};
+
+/// The state that a key must have for a write to take effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Any state.
+    Always,
+    /// The key is absent.
+    Absent,
+    /// The key is present.
+    Present,
+    /// The key has this value.
+    Equals(Box<[u8]>),
+    /// This amount can be added to the key. [`Write::for_increment`] creates such a write.
+    Increment(i64),
+    /// The write is a step of an atomic batch. Only the engine creates one.
+    #[doc(hidden)]
+    BatchStep(BatchStep),
+}
+
+/// Names one attempt of an atomic batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchId {
+    pub(crate) lease: LeaseId,
+    pub(crate) sequence: u64,
+}
+
+/// The condition of a step of an atomic batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchStep {
+    /// The key has no envelope. The value of the write is one, which gets the current value as its previous one.
+    Prepare,
+    /// The key has an envelope of batch `id`.
+    Replace {
+        /// The batch.
+        id: BatchId,
+        /// Whether that envelope is a commit record.
+        is_committed: bool,
+        /// Whether the value of the write is an envelope too.
+        is_envelope: bool,
+    },
+}
+
+/// A conditional change of one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    /// The key.
+    pub key: Bytes,
+    /// The new value, or `None` to delete the key.
+    pub value: Option<Bytes>,
+    /// When the change takes effect.
+    pub condition: Condition,
+    /// Whether the response carries the previous value.
+    pub return_previous: bool,
+}
+
+impl Write {
+    /// Returns the delete of `key`. Its response tells in `existed` whether the key was present.
+    ///
+    /// It is unconditional, because a write whose condition fails counts as a read, and would not
+    /// stop a delayed write of an absent key.
+    pub fn for_delete(key: Bytes) -> Self {
+        Self { key, value: None, condition: Condition::Always, return_previous: false }
+    }
+
+    /// Returns the write that replaces the value `expected` with `new`. `None` is an absent key.
+    pub fn for_swap(key: &[u8], expected: Option<&[u8]>, new: Option<&[u8]>) -> Self {
+        let condition = expected.map_or(Condition::Absent, |value| Condition::Equals(value.into()));
+        Self { key: copy_bytes(key), value: new.map(copy_bytes), condition, return_previous: true }
+    }
+
+    /// Returns the write that adds `amount` to the counter at `key`. Its response is [`Response::Counter`](crate::Response::Counter).
+    ///
+    /// A counter is an `i64` as decimal text, and an absent key counts as 0. The write fails with
+    /// [`Error::NotInteger`] or [`Error::Overflow`] if the key has another value or the sum is out of range.
+    pub fn for_increment(key: Bytes, amount: i64) -> Self {
+        let condition = Condition::Increment(amount);
+        Self { key, value: Some(Bytes::new()), condition, return_previous: false }
+    }
+
+    /// Returns whether its value is an envelope.
+    #[inline]
+    pub(crate) fn stores_envelope(&self) -> bool {
+        matches!(
+            self.condition,
+            Condition::BatchStep(BatchStep::Prepare | BatchStep::Replace { is_envelope: true, .. })
+        )
+    }
+
+    /// Returns whether it replaces an envelope with a plain value, which a full pool must not refuse.
+    #[inline]
+    pub(crate) fn removes_envelope(&self) -> bool {
+        matches!(
+            self.condition,
+            Condition::BatchStep(BatchStep::Replace { is_envelope: false, .. })
+        )
+    }
+
+    #[inline]
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        check_key(&self.key)?;
+        match &self.condition {
+            Condition::Always | Condition::Absent | Condition::Present => {}
+            Condition::Equals(expected) => check_value(expected)?,
+            Condition::Increment(_) if self.value.as_deref() == Some(&[]) => {}
+            Condition::Increment(_) => {
+                return Err(Error::InvalidRequest("the value of an increment is not empty"));
+            }
+            Condition::BatchStep(_) => {
+                return Err(Error::InvalidRequest("only the engine creates the steps of a batch"));
+            }
+        }
+        self.value.as_deref().map_or(Ok(()), check_value)
+    }
+}
