@@ -43,7 +43,9 @@ pub async fn format(
     let checksum_key = ChecksumKey::from(<[u8; 32]>::from(Sha256::digest(&identity)));
     let initial_nodes = &encode_nodes(&checksum_key);
     let pool_id = xxh3_64(&identity).max(1);
-    let configuration = Rc::new(Configuration::create(pool_id, checksum_key, &servers)?);
+    let mut configuration = Configuration::create(pool_id, checksum_key, &servers)?;
+    configuration.level = configuration.level.min(fabric.get_max_level());
+    let configuration = Rc::new(configuration);
 
     let id = generate_lease_id(fabric);
     let open_lease = async |contact: &Contact| {

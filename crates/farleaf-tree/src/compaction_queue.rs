@@ -4,16 +4,17 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use farleaf_fabric::Notify;
+use farleaf_pool::layout::NODE_BYTES;
 
+use crate::format::fill::UNDERFULL;
 use crate::format::node::Node;
 use crate::key::Probe;
 use crate::request::Bytes;
 
 /// Requests beyond this many are left to the sweep.
 const MAX_QUEUED: usize = 65_536;
-pub(crate) const UNDERFULL: f32 = 0.42;
-/// A node is compared with its siblings each time its fill falls below one of these.
-const FILL_THRESHOLDS: [f32; 5] = [UNDERFULL, 0.3, 0.2, 0.1, f32::MIN_POSITIVE];
+/// An underfull node is compared with its siblings about once for each such loss, and when it becomes empty.
+const SAMPLE_INTERVAL_BYTES: usize = NODE_BYTES / 12;
 
 #[derive(Default)]
 pub(crate) struct CompactionQueue {
@@ -21,9 +22,20 @@ pub(crate) struct CompactionQueue {
     nodes: RefCell<BTreeSet<(u8, Bytes)>>,
     running_count: Cell<usize>,
     changed: Notify,
+    /// What the commits of this worker have freed since the last sample.
+    freed_bytes: Cell<usize>,
 }
 
 impl CompactionQueue {
+    /// Counts the `freed_bytes` of a node, and returns the fill below which it should be queued. Each worker sees
+    /// only some commits of a node, so it samples them by their bytes.
+    pub(crate) fn record_shrinkage(&self, freed_bytes: usize, max_entries: Option<usize>) -> f32 {
+        let total = self.freed_bytes.get() + freed_bytes;
+        let is_sampled = total >= SAMPLE_INTERVAL_BYTES || max_entries.is_some();
+        self.freed_bytes.set(if is_sampled { 0 } else { total });
+        if is_sampled { UNDERFULL } else { f32::MIN_POSITIVE }
+    }
+
     pub(crate) fn add_node(&self, level: u8, high: Bytes) {
         let mut nodes = self.nodes.borrow_mut();
         if nodes.len() < MAX_QUEUED {
@@ -63,13 +75,4 @@ impl CompactionQueue {
         let is_idle = || self.running_count.get() == 0 && self.nodes.borrow().is_empty();
         self.changed.wait_until(is_idle).await;
     }
-}
-
-/// Returns whether `node`, which had `initial_count` entries, has shrunk enough to be compacted.
-pub(crate) fn has_shrunk(node: &Node, initial_count: usize, max_entries: Option<usize>) -> bool {
-    let (count, fill) = (node.entries.len(), node.estimate_fill(max_entries));
-    let initial_fill =
-        if count == 0 { 1.0 } else { fill * initial_count as f32 / count as f32 * 1.01 };
-    let is_crossed = |&threshold: &f32| fill < threshold && threshold <= initial_fill;
-    count < initial_count && FILL_THRESHOLDS.iter().any(is_crossed)
 }

@@ -121,13 +121,13 @@ fn a_readmission_waits_for_a_backlog_for_a_bounded_time() {
     let mut scenario = Scenario::start(2, Duration::from_micros(500));
     let cluster = &mut scenario.cluster;
     let (worker, mut key_indexes) = (cluster.connect_worker(), 1 << 32..);
-    // Its processor is so slow that its queue is a backlog.
+    // Its processor is so slow that its queue is a backlog. An answer is overdue after about 1 s, or 2,000 inserts.
     cluster.network.set_processor_time(worker, Some(30_000));
     cluster.network.restart_server(LOST);
     let mut run_backlog = |cluster: &mut Cluster, duration| {
         let end = cluster.network.get_time() + duration;
         while cluster.network.get_time() < end {
-            for index in key_indexes.by_ref().take(400 - cluster.get_pending_count(None)) {
+            for index in key_indexes.by_ref().take(4000 - cluster.get_pending_count(None)) {
                 cluster.submit(worker, create_put(&create_key(index), &create_value(index)));
             }
             cluster.run_for(20 * STEP);

@@ -227,6 +227,8 @@ fn move_shards_with_interrupted_commits(seeded_bug: Option<SeededBug>) {
     cluster.run_for(Duration::from_secs(1));
     for index in (0..60_000).step_by(500) {
         cluster.submit(writer, create_put(&create_key(index), &create_value(index + 1)));
+        // Commits that start together are also published together.
+        cluster.run_for(SYNC_TIME / 100);
     }
     let commit_count = cluster.get_statistics(writer).commits;
     cluster.wait_until(|it| it.get_statistics(writer).commits > commit_count);

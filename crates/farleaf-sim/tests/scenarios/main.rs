@@ -18,6 +18,7 @@ mod fencing;
 mod forecasts;
 mod handoffs;
 mod hot_keys;
+mod key_distributions;
 mod lagging_writers;
 mod large_capacity;
 mod large_fleet;

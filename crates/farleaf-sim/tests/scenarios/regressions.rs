@@ -227,9 +227,16 @@ fn a_holder_drops_the_writes_of_a_crashed_sender_from_a_batch_that_it_commits_si
     let keys: Vec<_> = (0..120).take_while(is_stored).map(|key| [0xff, key]).collect();
     assert_eq!(keys.len(), 120);
     cluster.network.options.round_trip = Duration::from_millis(20);
-    while cluster.get_statistics(holder).delegated_served < 3 {
+    // The holder starts first, or the sender could win the lock and keep it.
+    for step in 0.. {
+        if cluster.get_statistics(holder).delegated_served >= 3 {
+            break;
+        }
+        assert!(step < 100, "the holder does not serve the sender");
         (0..3).for_each(|key| _ = cluster.submit(holder, create_put(&keys[key], b"old")));
-        cluster.submit(sender, create_put(&keys[0], b"old"));
+        if step > 2 {
+            cluster.submit(sender, create_put(&keys[0], b"old"));
+        }
         cluster.run_for(Duration::from_millis(40));
     }
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_sim::Cluster;
 use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_tree::{Error, MAX_VALUE_BYTES};
@@ -29,6 +30,32 @@ fn deleting_nine_tenths_at_random_returns_seven_tenths_of_the_space() {
     let remaining_bytes = measure_used_bytes(&mut cluster);
     assert!(remaining_bytes * 10 <= initial_bytes * 3, "{remaining_bytes} of {initial_bytes}");
     assert_eq!(cluster.finish().entries, 2000);
+}
+
+/// A batch of one write takes the path for single blocks, and a larger one that of a held leaf.
+#[test]
+fn shorter_values_return_their_space() {
+    for batch_size in [1, 200] {
+        let measure_tree = |value_lengths: &[usize]| {
+            let mut options = create_options(None, 16);
+            options.network.seeded_bug = Some(SeededBug("skip-sweep"));
+            let mut cluster = Cluster::new(1, options);
+            let worker = cluster.connect_worker();
+            for &length in value_lengths {
+                let puts = (0..3000).map(|index| create_put(&create_key(index), &vec![7; length]));
+                for batch in Vec::from_iter(puts).chunks(batch_size) {
+                    execute_all(&mut cluster, worker, batch.to_vec());
+                }
+            }
+            cluster.run_for(Duration::from_secs(2));
+            cluster.finish().nodes_by_level[0]
+        };
+        let (expected, leaf_count) = (measure_tree(&[16]), measure_tree(&[1000, 16]));
+        assert!(
+            leaf_count <= expected * 5 / 2,
+            "{leaf_count} leaves for {expected}, batch_size is {batch_size}"
+        );
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! Children are cached by key range and not by node, so that a refresh can replace a single block.
 
+mod directories;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -136,11 +137,15 @@ impl Cache {
         self.evict_excess();
     }
 
-    /// Replaces the geometry of the leaf at `probe` by that of `child`, if it is that node.
-    pub(crate) fn update_leaf(&mut self, probe: Probe<'_>, child: Child) {
+    /// Replaces the geometry of the leaf at `probe` by that of `child`, and its directory by any `directory`, if
+    /// it is that node.
+    pub(crate) fn update_leaf(&mut self, probe: Probe<'_>, child: Child, directory: Option<&[u8]>) {
         if let Some(segment) = self.levels.first_mut().and_then(|segments| segments.find_mut(probe))
         {
-            segment.update_child(probe, child);
+            self.used_bytes -= segment.count_bytes();
+            segment.update_child(probe, child, directory);
+            self.used_bytes += segment.count_bytes();
+            self.evict_excess();
         }
     }
 
@@ -166,9 +171,9 @@ impl Cache {
         let mut open = before.take_if(|before| *before.high == *low && before.parent == parent);
         before.into_iter().for_each(|before| level.insert_remainder(before));
         for (slot, route) in children {
-            if !open.as_mut().is_some_and(|open| open.push_child(&route.low, route.child, slot)) {
+            if !open.as_mut().is_some_and(|open| open.push_child(&route, slot)) {
                 let mut next = Segment::new(parent, &route.low, &route.high);
-                next.push_child(&route.low, route.child, slot);
+                next.push_child(&route, slot);
                 open.replace(next)
                     .into_iter()
                     .for_each(|full| level.insert_segment(full, &route.low));

@@ -9,9 +9,12 @@ use std::cmp::Ordering;
 
 use farleaf_fabric::prefetch;
 
+use super::directories::Directories;
+use crate::format::directory::Directory;
 use crate::format::node::{Child, Route};
 use crate::key::{
-    Probe, compare_keys, copy_bytes, count_common_bytes, get_coordinate, join_key, load_word,
+    OPEN_RANGE_POSITION, Probe, compare_keys, copy_bytes, count_common_bytes, get_coordinate,
+    join_key, load_word,
 };
 use crate::request::Bytes;
 
@@ -65,6 +68,7 @@ pub(super) struct Segment {
     prefix: Bytes,
     pub(super) high: Bytes,
     pub(super) parent: Child,
+    directories: Directories,
 }
 
 /// A search in a segment, between its estimate and its result.
@@ -83,7 +87,7 @@ pub(crate) struct CachedChild<'a>(Search<'a>);
 /// A copy of a [`CachedChild`].
 pub(crate) struct CachedRoute {
     pub(crate) route: Route,
-    /// The result of [`CachedChild::get_position`].
+    /// The result of [`CachedChild::get_position`], if the child is on a grid.
     pub(crate) position: Option<f32>,
 }
 
@@ -101,6 +105,7 @@ impl Segment {
             prefix,
             high,
             parent,
+            directories: Directories::default(),
         }
     }
 
@@ -114,6 +119,7 @@ impl Segment {
         self.slots.capacity() * size_of::<Slot>()
             + count_spilled(&self.prefix)
             + count_spilled(&self.high)
+            + self.directories.count_bytes()
     }
 
     /// Returns the word of `key`, or the side on which it lies if it lacks the prefix.
@@ -137,10 +143,12 @@ impl Segment {
     }
 
     /// Appends a child from the block in `parent_slot`. Returns `false` if it needs another segment.
-    pub(super) fn push_child(&mut self, low: &[u8], child: Child, parent_slot: usize) -> bool {
+    pub(super) fn push_child(&mut self, route: &Route, parent_slot: usize) -> bool {
+        let Route { low, child, directory, .. } = route;
         let Some(word) = self.get_word(low).ok().filter(|&word| self.has_room(word, 1)) else {
             return false;
         };
+        self.directories.set_directory(self.slots.len(), directory);
         self.slots.push(Slot { word: word | parent_slot as u64, payload: child.encode() });
         let rest = low.get(self.prefix.len() + WORD_KEY_BYTES..).unwrap_or_default();
         self.slots.extend(rest.chunks(8).map(|chunk| Slot {
@@ -155,6 +163,7 @@ impl Segment {
         let is_compatible = (self.parent, &self.prefix) == (other.parent, &other.prefix)
             && self.has_room(other.slots[0].word, other.slots.len());
         if is_compatible {
+            self.directories.append(self.slots.len(), &other.directories);
             self.slots.extend_from_slice(&other.slots);
         }
         is_compatible
@@ -163,6 +172,7 @@ impl Segment {
     /// Ends the last child at `high`, and makes the segment searchable. It is not empty.
     pub(super) fn finish(&mut self, high: &[u8]) {
         self.slots.shrink_to_fit();
+        self.directories.shrink_to_fit();
         let last_index = self.slots.len() - 1;
         self.first_word = self.slots[0].word;
         self.scale =
@@ -208,7 +218,8 @@ impl Segment {
             .map_or(0, |child| self.find_next_child(child.0.index));
         let slots = Some(self.slots.split_off(index)).filter(|slots| !slots.is_empty())?;
         let (prefix, high) = (copy_bytes(&self.prefix), copy_bytes(&self.high));
-        let upper = Self { slots, prefix, high, is_referenced: Cell::new(true), ..*self };
+        let (directories, is_referenced) = (self.directories.split_off(index), Cell::new(true));
+        let upper = Self { slots, prefix, high, directories, is_referenced, ..*self };
         self.high = upper.get_fence(0);
         Some(upper)
     }
@@ -219,15 +230,17 @@ impl Segment {
             let index = self.find_child(Probe::at(fence)).map_or(0, |child| child.0.index);
             self.high = self.get_fence(index);
             self.slots.truncate(index);
+            self.directories.truncate(index);
         }
     }
 
-    /// Gives the child at `probe` the geometry of `new`, if it is the same node.
-    pub(super) fn update_child(&mut self, probe: Probe<'_>, new: Child) {
+    /// Gives the child at `probe` the geometry of `new` and any `directory`, if it is the same node.
+    pub(super) fn update_child(&mut self, probe: Probe<'_>, new: Child, directory: Option<&[u8]>) {
         if let Some((index, old)) = self.find_child(probe).map(|it| (it.0.index, it.get_child()))
             && old.pointer == new.pointer
         {
             self.slots[index].payload = Child { geometry: new.geometry, ..old }.encode();
+            directory.inspect(|directory| self.directories.set_directory(index, directory));
         }
     }
 
@@ -305,11 +318,32 @@ impl CachedChild<'_> {
     }
 
     pub(crate) fn to_route(self) -> Route {
-        Route { child: self.get_child(), low: self.get_low(), high: self.get_high() }
+        let directory = self.get_directory().0.into();
+        Route { child: self.get_child(), low: self.get_low(), high: self.get_high(), directory }
+    }
+
+    #[inline]
+    fn get_directory(&self) -> Directory<'_> {
+        self.0.segment.directories.get_directory(self.0.index)
+    }
+
+    /// Returns the child with its geometry, and the position of `key` among its slots from 0 to 1, if the grid or
+    /// the directory has it. `key` is that of the probe.
+    #[inline]
+    pub(crate) fn locate_key(&self, key: &[u8]) -> Option<(Child, f32)> {
+        let child = self.get_child();
+        match child.geometry.and(self.get_position()) {
+            Some(position @ OPEN_RANGE_POSITION..) => Some((child, position)),
+            _ => {
+                let (geometry, position) = self.get_directory().locate_key(key)?;
+                Some((Child { geometry: Some(geometry), ..child }, position))
+            }
+        }
     }
 
     pub(crate) fn to_cached_route(self) -> CachedRoute {
-        CachedRoute { route: self.to_route(), position: self.get_position() }
+        let position = self.get_child().geometry.and(self.get_position());
+        CachedRoute { route: self.to_route(), position }
     }
 
     /// Returns the position of the probe between the fences, from 0 to 1, unless the child is the

@@ -15,11 +15,18 @@ fn create_pointer(number: u32) -> Pointer {
 }
 
 /// Returns the image of a parent of the leaves between `fences`, which are numbered from `number`.
-fn encode_parent(pointer: Pointer, fences: &[Bytes], number: u32) -> Image {
+/// `create_directory` returns the directory for such a number.
+fn encode_parent(
+    pointer: Pointer,
+    fences: &[Bytes],
+    number: u32,
+    create_directory: impl Fn(u32) -> Vec<u8>,
+) -> Image {
     let (high, lows) = fences.split_last().unwrap();
     let mut entries = Entries::default();
     for (low, number) in lows.iter().zip(number..) {
-        entries.push(low, &Child::new(create_pointer(number), None).encode());
+        let child = Child::new(create_pointer(number), None).encode();
+        entries.push(low, &[&child[..], &create_directory(number)].concat());
     }
     let node =
         Node { level: 1, low: lows[0].clone(), high: high.clone(), entries, ..Node::default() };
@@ -48,7 +55,9 @@ fn routes_agree_with_the_latest_blocks_that_were_inserted() {
             let fences: Vec<_> =
                 keys[start..].iter().step_by(step).take(random.usize(2..80)).cloned().collect();
             let pointer = create_pointer(random.u32(..2));
-            let image = encode_parent(pointer, &fences, number);
+            let create_directory =
+                |it: u32| it.to_le_bytes()[..(it * seed as u32 % 7 % 4) as usize].to_vec();
+            let image = encode_parent(pointer, &fences, number, create_directory);
             let view = View::from_start(&KEY, pointer, &image.bytes);
             let blocks: Vec<_> =
                 view.iterate_inner_blocks().filter(|_| random.u8(..4) > 0).collect();
@@ -73,6 +82,11 @@ fn routes_agree_with_the_latest_blocks_that_were_inserted() {
                 let mut child = None;
                 cache.visit_leaves(&[probe], |_, leaf| child = Some(leaf.get_child()));
                 assert_eq!(child, route.map(|route| route.child));
+                if let Some(low) = route.filter(|_| random.u8(..16) == 0).map(|it| it.low.clone()) {
+                    let route = expected.get_mut(&low).unwrap();
+                    route.directory = vec![random.u8(..); random.usize(..9)].into();
+                    cache.update_leaf(probe, route.child, Some(&route.directory));
+                }
             }
         }
         cache.capacity_bytes = 0;
@@ -91,7 +105,7 @@ fn a_leaf_of_timestamp_keys_takes_under_17_bytes_even_after_refreshes() {
         let fences: Vec<Bytes> =
             (0..=240).map(|index| create_fence(number * 240 + index)).collect();
         let pointer = create_pointer(number as u32);
-        let image = encode_parent(pointer, &fences, 0);
+        let image = encode_parent(pointer, &fences, 0, |_| Vec::new());
         let view = View::from_start(&KEY, pointer, &image.bytes);
         let parent = Child::new(pointer, view.geometry);
         cache.insert_blocks(parent, view.iterate_inner_blocks());

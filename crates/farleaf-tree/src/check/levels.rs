@@ -11,9 +11,10 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::{Checker, Problem, ProblemKind, Work};
+use crate::format::directory::MAX_DIRECTORY_BYTES;
 use crate::format::envelope::Envelope;
 use crate::format::image::Image;
-use crate::format::node::{Node, ROOT};
+use crate::format::node::{CHILD_BYTES, Node, ROOT};
 use crate::format::overflow;
 use crate::key::{Probe, compare_keys};
 use crate::request::Bytes;
@@ -220,7 +221,8 @@ fn find_entry_error(node: &Node, image: &Image) -> Option<String> {
     let is_malformed = |&index: &usize| {
         let value = entries.get_stored(index);
         if node.level > 0 {
-            return value.is_reference || value.bytes.len() != size_of::<u64>();
+            return value.is_reference
+                || !(CHILD_BYTES..=CHILD_BYTES + MAX_DIRECTORY_BYTES).contains(&value.bytes.len());
         }
         if value.is_envelope() && !value.is_overflow() {
             return Envelope::decode(value.bytes).is_none();

@@ -49,7 +49,7 @@ pub(super) enum Validity {
 pub(crate) struct Block<'a> {
     /// The block, and then any bytes.
     padded_bytes: &'a [u8],
-    descriptor: Descriptor,
+    pub(super) descriptor: Descriptor,
     /// The offset of the suffix of the low fence.
     low_offset: usize,
 }
@@ -145,6 +145,12 @@ impl<'a> Block<'a> {
     #[inline(always)]
     pub(crate) fn get_entry_count(&self) -> usize {
         usize::from(self.descriptor.entry_count)
+    }
+
+    /// Returns the size of the stored entries.
+    #[inline(always)]
+    pub(crate) fn count_entry_bytes(&self) -> usize {
+        self.len() - self.get_entries_offset()
     }
 
     #[inline(always)]

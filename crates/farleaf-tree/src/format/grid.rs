@@ -5,12 +5,15 @@ use smallvec::SmallVec;
 
 use super::geometry::MAX_SLOT_COUNT;
 use super::layout::Boundary;
+use super::node::Node;
 use crate::entries::Entries;
 use crate::key::{copy_bytes, count_common_bytes, create_fence, get_coordinate};
 use crate::request::MAX_KEY_BYTES;
 
 /// A fence keeps the bytes that resolve this fraction of a cell.
 const FENCE_RESOLUTION: u64 = 8;
+/// A boundary is at most this fraction of a cell from its quantile.
+const QUANTILE_SLACK_DIVISOR: usize = 4;
 
 /// An index into the entries for each boundary of the cells, the outer two included.
 pub(super) type Indexes = SmallVec<[usize; MAX_SLOT_COUNT + 2]>;
@@ -48,6 +51,24 @@ impl Grid {
         }
         boundaries.push(Boundary { fence: copy_bytes(high), index: entries.len() });
         Some(Self { boundaries })
+    }
+
+    /// Divides the entries of `node`, of which it has at least `cell_count`, into cells of about equal size. Each
+    /// boundary is the shortest separator nearby, which keeps the directory small and the prefixes of blocks long.
+    pub(super) fn for_quantiles(node: &Node, cell_count: usize) -> Self {
+        let count = node.entries.len();
+        let slack = count / cell_count / QUANTILE_SLACK_DIVISOR;
+        let create_boundary = |cell: usize| {
+            let center = cell * count / cell_count;
+            let rank = |&index: &usize| (node.get_separator(index).len(), index.abs_diff(center));
+            let index = (center - slack..=center + slack).min_by_key(rank).unwrap_or(center);
+            Boundary { fence: copy_bytes(node.get_separator(index)), index }
+        };
+        let mut boundaries = Vec::with_capacity(cell_count + 1);
+        boundaries.push(Boundary { fence: copy_bytes(&node.low), index: 0 });
+        boundaries.extend((1..cell_count).map(create_boundary));
+        boundaries.push(Boundary { fence: copy_bytes(&node.high), index: count });
+        Self { boundaries }
     }
 
     /// Returns the boundaries that are nearest to those of the cells, with at most the entries of

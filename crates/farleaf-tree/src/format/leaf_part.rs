@@ -2,7 +2,7 @@
 
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::Patch;
-use farleaf_pool::layout::Pointer;
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use smallvec::SmallVec;
 
 use super::block::{Block, BlockPlan, BlockPosition};
@@ -11,13 +11,20 @@ use super::geometry::SlotGeometry;
 use super::header::Header;
 use super::node::Node;
 use super::view::View;
-use crate::entries::{Entries, SHORT_BYTES};
+use crate::entries::{Edit, Entries, SHORT_BYTES, StoredValue};
 use crate::key::{Probe, copy_bytes};
 
+/// The block of a live leaf that covers `key`, as it was read under the lock.
+pub(crate) struct LockedBlock<'a> {
+    block: Block<'a>,
+    slot: usize,
+    key: &'a [u8],
+}
+
 /// One block of a live leaf, decoded.
-pub(crate) struct LeafPart {
+struct LeafPart {
     /// The fences and the entries of the block. Only the entries may be changed.
-    pub(crate) node: Node,
+    node: Node,
     pointer: Pointer,
     geometry: SlotGeometry,
     slot: usize,
@@ -45,17 +52,20 @@ impl PartDifference {
         retirements.chain([Patch::new(self.offset.into(), &self.bytes)])
     }
 
-    /// Returns the size of the new blocks.
-    pub(crate) fn get_byte_count(&self) -> usize {
-        self.bytes.len()
+    /// Returns the share of its slot in `view` that the entries of the first new block take. It is 0 only if
+    /// there are none.
+    pub(crate) fn measure_block_fill(&self, view: &View<'_>) -> f32 {
+        let block = Block::parse(&self.bytes).expect("a difference starts with a block");
+        let stride = view.geometry.map_or(NODE_BYTES, SlotGeometry::get_stride);
+        block.count_entry_bytes().max(block.get_entry_count()) as f32 / stride as f32
     }
 }
 
-impl LeafPart {
+impl<'a> LockedBlock<'a> {
     /// Returns the block that covers `key` in `view`, or `None` if there is none, or it is retired or
     /// frozen. `view` and the bytes of the `header` of the leaf were read under its lock.
     #[inline]
-    pub(crate) fn decode(header: &[u8], view: &View<'_>, key: &[u8]) -> Option<Self> {
+    pub(crate) fn find(header: &[u8], view: &View<'a>, key: &'a [u8]) -> Option<Self> {
         // A block can be valid at the offset of a slot of an outdated geometry, which has another size.
         let geometry = view
             .header
@@ -63,9 +73,34 @@ impl LeafPart {
             .geometry;
         (view.geometry == Some(geometry)).then_some(())?;
         let (slot, block) = view.find_block(Probe::at(key))?;
-        Self::decode_block(view, slot, block, key)
+        (block.get_level() == 0 && !block.is_frozen()).then_some(Self { block, slot, key })
     }
 
+    #[inline]
+    pub(crate) fn find_value(&self) -> Option<StoredValue<'a>> {
+        self.block.find_value(self.key)
+    }
+
+    /// Returns the writes that give the key `value`, or remove it. Returns `None` if that needs more than `view`.
+    #[inline]
+    pub(crate) fn encode_edit(
+        &self,
+        view: &View<'_>,
+        value: Option<StoredValue<'_>>,
+    ) -> Option<PartDifference> {
+        let geometry = view.geometry?;
+        let (edit, offset) = (Edit { key: self.key, value }, geometry.get_offset(self.slot));
+        let location = (view.checksum_key, view.pointer, offset);
+        if let Some(bytes) = self.block.splice_entry(edit, location, geometry.get_stride()) {
+            return Some(PartDifference { retired: SmallVec::new(), offset: offset as u16, bytes });
+        }
+        let mut part = LeafPart::decode_block(view, self.slot, self.block, self.key)?;
+        part.node.entries.apply_edits(&[edit]);
+        part.encode(view.checksum_key).or_else(|| part.encode_with_neighbors(view))
+    }
+}
+
+impl LeafPart {
     /// `key` has the prefix of `block`.
     #[inline]
     fn decode_block(view: &View<'_>, slot: usize, block: Block<'_>, key: &[u8]) -> Option<Self> {
@@ -90,13 +125,13 @@ impl LeafPart {
     }
 
     /// Returns the size of its slot.
-    pub(crate) fn get_max_bytes(&self) -> usize {
+    fn get_max_bytes(&self) -> usize {
         self.geometry.get_stride()
     }
 
     /// Returns the one write that stores the entries, or `None` if they no longer fit in the block.
     #[inline]
-    pub(crate) fn encode(&self, checksum_key: &ChecksumKey) -> Option<PartDifference> {
+    fn encode(&self, checksum_key: &ChecksumKey) -> Option<PartDifference> {
         let (Node { low, high, entries, .. }, max_bytes) = (&self.node, self.get_max_bytes());
         let plan =
             BlockPlan::new(&self.node, 0..entries.len(), [low, high], self.position, max_bytes)?;
@@ -108,7 +143,7 @@ impl LeafPart {
 
     /// Returns the writes that shift entries toward the nearest block in `view` with room, which may be a
     /// new one after the last. Returns `None` if there is none.
-    pub(crate) fn encode_with_neighbors(&self, view: &View<'_>) -> Option<PartDifference> {
+    fn encode_with_neighbors(&self, view: &View<'_>) -> Option<PartDifference> {
         (!self.position.is_reversed).then_some(())?;
         let mut targets = [-1, 1].map(|step| self.find_room(view, step));
         targets.sort_by_key(|target| target.map(|slot| slot.abs_diff(self.slot)));

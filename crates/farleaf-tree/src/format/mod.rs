@@ -6,8 +6,10 @@
 //! | `geometry`, `header`, `block`, `descriptor`, `search` | The stored parts of a node, each valid by itself |
 //! | `view` | The valid parts among the bytes that a read has returned |
 //! | `layout`, `packing`, `grid` | Which entries go into which block |
+//! | `directory` | The slot of a key in a node whose blocks are not on a grid |
 //! | `sizing`, `spacing` | Which geometry and which fill suit them |
-//! | `image`, `difference`, `leaf_part` | The bytes of a whole node, and the writes that change them |
+//! | `fill` | Whether a node has so few entries that it should be merged |
+//! | `image`, `difference`, `leaf_part`, `splice` | The bytes of a whole node, and the writes that change them |
 //! | `split`, `dense_split` | Where to cut a node that has overflowed |
 //! | `run_meter`, `leaf_counts`, `forecast` | The density of a run, and where its next leaves will be |
 //! | `overflow` | Values that are too large for a leaf |
@@ -19,8 +21,10 @@ pub(crate) mod cursor;
 mod dense_split;
 mod descriptor;
 mod difference;
+pub(crate) mod directory;
 pub(crate) mod edit;
 pub(crate) mod envelope;
+pub(crate) mod fill;
 pub(crate) mod forecast;
 pub(crate) mod geometry;
 mod grid;
@@ -37,6 +41,7 @@ mod search;
 mod shift;
 mod sizing;
 pub(crate) mod spacing;
+mod splice;
 pub(crate) mod split;
 #[cfg(test)]
 pub(crate) mod tests;

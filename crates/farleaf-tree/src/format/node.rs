@@ -8,10 +8,14 @@ use std::ops::Range;
 
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 
+use super::directory::Directory;
 use super::geometry::SlotGeometry;
 use crate::entries::{Entries, StoredValue};
 use crate::key::{OPEN_RANGE_POSITION, Probe, count_common_bytes, interpolate};
-use crate::request::Bytes;
+use crate::request::{Bytes, MAX_KEY_BYTES};
+
+/// The value of an inner entry is a child of this size, and then its [`Directory`].
+pub(crate) const CHILD_BYTES: usize = 8;
 
 /// The root never moves. It grows by moving its entries down, and never shrinks.
 pub(crate) const ROOT: Pointer = Pointer { node: NodeId(1), generation: 1 };
@@ -36,7 +40,7 @@ impl Child {
         Self { pointer, geometry, is_marked: false }
     }
 
-    pub(crate) fn encode(self) -> [u8; 8] {
+    pub(crate) fn encode(self) -> [u8; CHILD_BYTES] {
         let code = self.geometry.map_or(0, SlotGeometry::get_code) as u64;
         let flags = code << GEOMETRY_SHIFT | u64::from(self.is_marked) << 63;
         (self.pointer.to_word() | flags).to_le_bytes()
@@ -57,6 +61,34 @@ pub(crate) struct Route {
     /// The low fence of the child when the block was written. It may have changed since.
     pub(crate) low: Bytes,
     pub(crate) high: Bytes,
+    /// The bytes of a [`Directory`].
+    pub(crate) directory: Box<[u8]>,
+}
+
+impl Route {
+    /// Creates a route without a directory.
+    #[inline]
+    pub(crate) fn new(child: Child, low: Bytes, high: Bytes) -> Self {
+        Self { child, low, high, directory: Box::default() }
+    }
+
+    /// Returns the child with the geometry of the directory, and the position of `probe` from 0 to 1, if the
+    /// directory has it.
+    #[inline]
+    pub(crate) fn search_directory(&self, probe: Probe<'_>) -> Option<(Child, f32)> {
+        let key = if probe.is_infinite() { &[u8::MAX; MAX_KEY_BYTES] } else { probe.key };
+        let (geometry, position) = Directory(&self.directory).locate_key(key)?;
+        Some((Child { geometry: Some(geometry), ..self.child }, position))
+    }
+
+    /// Returns the position of `key` among the slots from 0 to 1, unless it is above the directory of a tail.
+    #[inline]
+    pub(crate) fn get_position(&self, key: &[u8]) -> Option<f32> {
+        match self.directory.is_empty() {
+            true => Some(interpolate(key, &self.low, &self.high)),
+            false => Some(Directory(&self.directory).locate_key(key)?.1),
+        }
+    }
 }
 
 /// A node that covers `[low, high)`.
@@ -129,16 +161,5 @@ impl Node {
         entries.extend_from(&self.entries, indexes);
         let (low, high) = (Bytes::from_slice(low), Bytes::from_slice(high));
         Self { level: self.level, low, high, entries, ..Self::default() }
-    }
-
-    /// Estimates the share of the node's capacity that its entries take.
-    pub(crate) fn estimate_fill(&self, max_entries: Option<usize>) -> f32 {
-        let Some(last_key) = self.entries.get_last_key() else { return 0.0 };
-        let prefix_length = count_common_bytes(self.entries.get_key(0), last_key);
-        let size = |(key, value): (&[u8], &[u8])| key.len() - prefix_length + value.len() + 1;
-        let byte_count: usize = self.entries.iter().map(size).sum();
-        // Block headers and padding take about an eighth of a node.
-        let byte_fill = byte_count as f32 / (NODE_BYTES - NODE_BYTES / 8) as f32;
-        byte_fill.max(max_entries.map_or(0.0, |max| self.entries.len() as f32 / max as f32))
     }
 }

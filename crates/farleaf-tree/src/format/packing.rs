@@ -13,7 +13,7 @@ use super::sizing::{EntrySizes, LEAF_BLOCK_ENTRIES};
 use crate::key::{copy_bytes, count_common_bytes};
 
 /// A node is irregular if its entries are on average this many slots from their cells.
-const MAX_MEAN_DISPLACEMENT: f32 = 1.5;
+pub(super) const MAX_MEAN_DISPLACEMENT: f32 = 0.6;
 
 /// Why the entries of a node do not fit.
 pub(super) enum Overflow {
@@ -35,7 +35,7 @@ impl<'a> Packer<'a> {
 
     pub(super) fn pack(&self) -> Result<Layout, Overflow> {
         let is_run_end = self.node.is_run_end();
-        if !is_run_end && let Some(layout) = self.pack_on_grid() {
+        if !is_run_end && let Some(layout) = self.pack_on_grid().or_else(|| self.pack_evenly()) {
             return Ok(layout);
         }
         let block_count = match is_run_end && self.node.level == 0 {
@@ -132,12 +132,22 @@ impl<'a> Packer<'a> {
         let is_plausible = count >= self.get_min_length() * slot_count && count <= 128 * slot_count;
         let mut grid = is_plausible.then(|| Grid::new(low, high, entries, slot_count))??;
         let displacement = self.move_boundaries(&mut grid)?;
-        Some(Layout {
-            geometry: self.geometry,
-            is_reversed: false,
-            is_irregular: displacement as f32 > MAX_MEAN_DISPLACEMENT * count as f32,
-            boundaries: grid.boundaries,
-        })
+        (displacement as f32 <= MAX_MEAN_DISPLACEMENT * count as f32)
+            .then(|| self.create_layout(grid, false))
+    }
+
+    /// Gives each slot about the same number of entries, so that each has room for inserts.
+    fn pack_evenly(&self) -> Option<Layout> {
+        let (count, slot_count) = (self.node.entries.len(), self.geometry.get_slot_count());
+        let is_plausible = (1..=128 * slot_count).contains(&count);
+        let mut grid =
+            is_plausible.then(|| Grid::for_quantiles(self.node, slot_count.min(count)))?;
+        self.move_boundaries(&mut grid)?;
+        Some(self.create_layout(grid, true))
+    }
+
+    fn create_layout(&self, Grid { boundaries }: Grid, is_irregular: bool) -> Layout {
+        Layout { geometry: self.geometry, is_reversed: false, is_irregular, boundaries }
     }
 
     /// Moves the inner boundaries of `grid` as little as it takes for every block to fit its slot. Returns by how

@@ -7,7 +7,7 @@ use farleaf_pool::layout::NodeId;
 
 use super::block::{Block, EntryIterator};
 use super::envelope::MAX_ENVELOPE_BYTES;
-use super::node::{Child, Route};
+use super::node::{CHILD_BYTES, Child, Route};
 use super::overflow::{decode_reference, get_chunk_capacity};
 use crate::entries::{Entries, StoredValue, UniformEntries};
 use crate::key::{Probe, compare_keys, copy_bytes, join_key, load_word};
@@ -16,7 +16,7 @@ use crate::request::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 impl<'a> Block<'a> {
     /// Returns the entries from the first whose key suffix is not below `suffix`.
     #[inline(always)]
-    fn skip_entries_below(&self, suffix: &[u8]) -> EntryIterator<'a> {
+    pub(super) fn skip_entries_below(&self, suffix: &[u8]) -> EntryIterator<'a> {
         let mut entries = self.iterate_entries();
         if let (Some(suffix_length), Some(tag)) = (entries.suffix_length, entries.value_tag)
             && let stride @ 8.. = suffix_length + tag / 2
@@ -87,15 +87,15 @@ impl<'a> Block<'a> {
     pub(crate) fn iterate_children(self) -> impl Iterator<Item = Route> {
         debug_assert!(self.get_level() > 0, "only an inner block has children");
         let prefix = &self.get_padded_prefix(&[])[..self.get_prefix_length()];
-        let decode = |(suffix, value): (_, StoredValue<'_>)| {
-            (join_key(prefix, suffix), Child::decode(value.bytes))
-        };
+        let decode =
+            |(suffix, value): (_, StoredValue<'a>)| (join_key(prefix, suffix), value.bytes);
         let mut entries = self.iterate_entries().map(decode);
         let mut next = entries.next();
         std::iter::from_fn(move || {
-            let (low, child) = std::mem::replace(&mut next, entries.next())?;
+            let (low, value) = std::mem::replace(&mut next, entries.next())?;
             let high = next.as_ref().map_or_else(|| self.get_high(&[]), |next| copy_bytes(&next.0));
-            Some(Route { child, low, high })
+            let directory = value.get(CHILD_BYTES..).unwrap_or_default().into();
+            Some(Route { child: Child::decode(value), low, high, directory })
         })
     }
 

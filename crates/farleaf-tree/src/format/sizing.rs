@@ -173,6 +173,13 @@ pub(super) fn revise_geometry(node: &Node, spacing: Spacing) -> SlotGeometry {
     node.geometry.filter(is_suitable).unwrap_or(best)
 }
 
+impl Node {
+    /// Replaces a geometry that no longer suits the entries, as that of a leaf whose values have shrunk.
+    pub(crate) fn revise_geometry(&mut self) {
+        self.geometry = Some(revise_geometry(self, Spacing::measure(self, 0)));
+    }
+}
+
 /// Returns the geometry that suits the entries of `node`, and about how many such entries it holds.
 pub(super) fn estimate_capacity(node: &Node, spacing: Spacing) -> (SlotGeometry, usize) {
     let sizes = BlockSizes::measure(node, 0);

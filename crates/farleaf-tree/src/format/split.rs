@@ -61,6 +61,11 @@ pub(crate) struct SplitHint {
 }
 
 impl SplitHint {
+    /// Returns whether further entries probably follow the last one of `node`, which has had the change.
+    pub(crate) fn is_append(&self, node: &Node) -> bool {
+        self.is_load || self.inserted.as_ref().is_some_and(|it| it.end() + 1 == node.entries.len())
+    }
+
     /// Records an insert at `index`, which shifts the later entries.
     #[inline]
     pub(crate) fn record_insert(&mut self, index: usize) {

@@ -15,7 +15,7 @@ use super::edit::LeafEditor;
 use super::forecast::{Forecast, LeafExtent};
 use super::geometry::{HEADER_BYTES, SlotGeometry};
 use super::image::{Image, Layout, decode_node};
-use super::leaf_part::LeafPart;
+use super::leaf_part::LockedBlock;
 use super::node::{Child, Node};
 use super::overflow;
 use super::split::{SplitHint, split_node};
@@ -192,15 +192,16 @@ fn blocks_are_changed_without_the_rest_of_their_leaf() {
             let mut key = leaf.entries.get_key(index).to_vec();
             key.extend((is_tail || random.bool() && key.len() < MAX_KEY_BYTES).then_some(0));
             let view = View::from_start(&KEY, POINTER, &memory);
-            let Some(mut part) = LeafPart::decode(&memory, &view, &key) else { continue };
-            let (mut changed, value) = (leaf.clone(), &[5; 64][..random.usize(..32)]);
-            for entries in [&mut changed.entries, &mut part.node.entries] {
-                match entries.search_key(&key) {
-                    Ok(index) => entries.replace_value(index, StoredValue::from_inline(value)),
-                    Err(index) => entries.insert(index, &key, StoredValue::from_inline(value)),
-                }
-            }
-            let Some(difference) = part.encode(&KEY).or_else(|| part.encode_with_neighbors(&view))
+            let Some(block) = LockedBlock::find(&memory, &view, &key) else { continue };
+            // A value of the same length, or none, leaves the descriptor in its form.
+            let lengths =
+                [leaf.entries.get_value(index).len(), random.usize(..32), random.usize(..32)];
+            let value = lengths.get(random.usize(..4)).map(|&length| &[5; 1024][..length]);
+            let mut changed = leaf.clone();
+            changed
+                .entries
+                .apply_edits(&[Edit { key: &key, value: value.map(StoredValue::from_inline) }]);
+            let Some(difference) = block.encode_edit(&view, value.map(StoredValue::from_inline))
             else {
                 continue;
             };

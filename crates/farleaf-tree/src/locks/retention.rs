@@ -10,6 +10,7 @@ use std::time::Duration;
 use farleaf_pool::layout::Pointer;
 
 use super::{LockTable, LockedNode, NodeLockState};
+use crate::format::node::ROOT;
 use crate::request::Bytes;
 
 /// After giving up a lock on request, a worker leaves it to the others for this long.
@@ -85,11 +86,8 @@ impl LockTable {
             && self.may_hold_leaves()
             && state.get_successor().is_none()
             && self.may_cache(state);
-        if !is_kept
-            && let Some(locked) = self.unlock_parked(state)
-            && state.needs_compaction.take()
-        {
-            self.compactions.add_node(locked.node.level, Bytes::from_slice(&locked.node.high));
+        if !is_kept {
+            self.unlock_parked(state);
         }
         if is_kept || (state.is_yielding(now) && !self.is_closing.get()) {
             return self.add_expiry(state);
@@ -100,11 +98,20 @@ impl LockTable {
         }
     }
 
-    /// Returns the parked node of `state`, whose drop unlocks it.
+    /// Returns the parked node of `state`, whose drop unlocks it. One that has become underfull is queued for
+    /// compaction.
     fn unlock_parked(&self, state: &Rc<NodeLockState>) -> Option<Box<LockedNode>> {
         let locked = state.parked.take()?;
         assert!(!state.is_pinned(), "a node stays locked until it has its downlink");
         self.unindex_leaf(state);
+        let max_entries = self.worker.options.max_node_entries;
+        if let freed_bytes @ 1.. = state.freed_bytes.take()
+            && state.pointer != ROOT
+            && locked.image.measure_fill(max_entries)
+                < self.compactions.record_shrinkage(freed_bytes, max_entries)
+        {
+            self.compactions.add_node(locked.node.level, Bytes::from_slice(&locked.node.high));
+        }
         Some(locked)
     }
 

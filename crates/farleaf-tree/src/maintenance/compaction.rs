@@ -6,8 +6,8 @@ use std::rc::Rc;
 use farleaf_pool::wait_for_reply;
 use futures::future::join_all;
 
-use crate::compaction_queue::UNDERFULL;
 use crate::context::{Context, deref_to_context};
+use crate::format::fill::UNDERFULL;
 use crate::format::image::Layout;
 use crate::format::node::Node;
 use crate::key::Probe;

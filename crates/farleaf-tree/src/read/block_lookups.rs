@@ -17,7 +17,7 @@ use super::scheduler::Scheduler;
 use crate::cache::CachedChild;
 use crate::format::block::Block;
 use crate::format::node::Child;
-use crate::key::{OPEN_RANGE_POSITION, Probe, copy_bytes};
+use crate::key::{Probe, copy_bytes};
 use crate::pending::{DetachedLookup, RequestId};
 use crate::queues::rotate_items;
 use crate::range_map::PREFETCH_GROUP;
@@ -103,9 +103,9 @@ impl BlockLookups {
         let mut posted_count = 0;
         // Each lookup moves once, here and in `poll_lookups`. A move through an `Option` stalls on store forwarding.
         for (lookup, &leaf) in lookups.iter_mut().zip(&leaves[..count]) {
-            let cell = leaf.and_then(|leaf| match leaf.get_position() {
-                Some(position @ OPEN_RANGE_POSITION..) => Some((leaf.get_child(), position)),
-                _ => locator.find_linked_leaf(leaf.get_child().pointer, &lookup.key),
+            let cell = leaf.and_then(|leaf| {
+                leaf.locate_key(&lookup.key)
+                    .or_else(|| locator.find_linked_leaf(leaf.get_child().pointer, &lookup.key))
             });
             let Some((child @ Child { geometry: Some(geometry), .. }, position)) = cell else {
                 self.start_operation(take(lookup), leaf);

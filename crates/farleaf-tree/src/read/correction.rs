@@ -199,7 +199,7 @@ pub(super) fn correct_read(
         }
         Miss::Inside { low, child } if link_high.is_some() => {
             progress.count_detour(LINK_WEIGHT);
-            let route = Route { child, low, high: *link_high.unwrap_or_default() };
+            let route = Route::new(child, low, *link_high.unwrap_or_default());
             let position = interpolate(operation.job.get_probe().key, &route.low, &route.high);
             let mut plan = ReadPlan::new(locator, operation.job.get_demand(), miss_count);
             plan.post_route(&route, read.role, position);
@@ -356,11 +356,7 @@ pub(super) fn step_left(
                 {
                     plan.add_alternative();
                     let position = interpolate(probe.key, &floor, low);
-                    plan.post_route(
-                        &Route { child: left, low: floor, high: copy_bytes(low) },
-                        role,
-                        position,
-                    );
+                    plan.post_route(&Route::new(left, floor, copy_bytes(low)), role, position);
                 }
             }
             if needs_parent && miss_count.is_power_of_two() {

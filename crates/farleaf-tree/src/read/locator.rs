@@ -79,6 +79,7 @@ impl Locator {
         forecast_bytes: Option<&[u8]>,
         probe: Probe<'_>,
     ) {
+        let mut is_plain_tail = false;
         if read.role == Role::Tail || forecast_bytes.is_some() {
             let forecast = forecast_bytes.map(|bytes| {
                 Forecast::decode(self.session.get_checksum_key(), view.pointer, bytes)
@@ -87,12 +88,18 @@ impl Locator {
                 && read.role == Role::Tail
             {
                 self.quiet_tails.borrow_mut().record_read(view, probe);
+                is_plain_tail = true;
             }
         }
-        if let Some(header) = view.header
-            && header.create_child(view.pointer).geometry != read.get_child().geometry
-        {
-            self.worker.cache.borrow_mut().update_leaf(probe, header.create_child(view.pointer));
+        let Some(header) = view.header else { return };
+        let child = header.create_child(view.pointer);
+        let has_changed = child.geometry != read.get_child().geometry;
+        let directory = match header.is_irregular || is_plain_tail {
+            true => read.main.window.is_whole_node().then(|| view.create_directory()).flatten(),
+            false => has_changed.then(Vec::new),
+        };
+        if has_changed || directory.is_some() {
+            self.worker.cache.borrow_mut().update_leaf(probe, child, directory.as_deref());
         }
     }
 
@@ -176,6 +183,9 @@ impl Locator {
             Some(TailLocation::Recent(estimate)) => return Location::Forecast { tail, estimate },
             Some(TailLocation::Earlier) if !is_fresh => return Location::Unknown,
             _ => {}
+        }
+        if let Some((child, position)) = route.search_directory(probe) {
+            return Location::Grid { route: Route { child, ..route }, position };
         }
         let position =
             if probe.is_infinite() { 1.0 } else { interpolate(probe.key, &route.low, &route.high) };

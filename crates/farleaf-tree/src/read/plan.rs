@@ -11,7 +11,7 @@ use super::tails::TailEstimate;
 use crate::cache::CachedRoute;
 use crate::format::geometry::{FORECAST_BYTES, FORECAST_OFFSET, SlotGeometry};
 use crate::format::node::{Child, Route};
-use crate::key::{Probe, copy_bytes, interpolate};
+use crate::key::{Probe, copy_bytes};
 use crate::request::Bytes;
 use crate::routes::window::Window;
 
@@ -159,7 +159,8 @@ impl<'a> ReadPlan<'a> {
         let exit = (!self.demand.is_lookup()).then(|| self.demand.find_exit(route));
         let far_end = self.demand.far_end;
         let limit = (exit == Some(None) && !far_end.is_infinite())
-            .then(|| interpolate(far_end.key, &route.low, &route.high));
+            .then(|| route.get_position(far_end.key))
+            .flatten();
         let slot_count = route.child.geometry.map_or(0, SlotGeometry::get_slot_count);
         self.post_grid(route.child, role, position * slot_count as f32, limit);
         exit.flatten().filter(|_| self.missing_count > 0.0).map(|fence| copy_bytes(fence))

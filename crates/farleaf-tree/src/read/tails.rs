@@ -199,7 +199,7 @@ impl Tail {
     fn create_route(&self, index: usize) -> Option<Route> {
         let leaf = self.forecast.get_leaf(index)?;
         let [low, high] = [leaf.low, leaf.high].map(|fence| create_fence(&self.prefix, fence));
-        Some(Route { child: Child::new(leaf.pointer, Some(self.forecast.geometry)), low, high })
+        Some(Route::new(Child::new(leaf.pointer, Some(self.forecast.geometry)), low, high))
     }
 
     fn estimate(&self, position: f64, now: Timestamp) -> TailEstimate {
@@ -288,7 +288,7 @@ impl Tail {
         let leaves = (first..count).filter_map(|index| self.create_route(index));
         let mut routes: Vec<_> = leaves.collect();
         if !routes.is_empty() && !Probe::at(&last.high).is_after(&tail.high) {
-            routes.push(Route { low: last.high, ..tail });
+            routes.push(Route::new(tail.child, last.high, tail.high));
             cache.insert_leaves(routes);
         }
     }

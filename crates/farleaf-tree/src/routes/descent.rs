@@ -105,8 +105,10 @@ impl Routes {
         {
             return Some(Window::for_slots(parent, slot..slot + 2));
         }
-        let Route { child, low, high } = cache.find_route(1, probe)?;
-        let (geometry, position) = (child.geometry?, interpolate(probe.key, &low, &high));
+        let route = cache.find_route(1, probe)?;
+        let interpolate_key = || (route.child, interpolate(probe.key, &route.low, &route.high));
+        let (child, position) = route.search_directory(probe).unwrap_or_else(interpolate_key);
+        let geometry = child.geometry?;
         let start = position * geometry.get_slot_count() as f32 - (GUESSED_SLOTS - 1.0) / 2.0;
         let slots =
             geometry.clamp_slot(start)..geometry.clamp_slot(start + GUESSED_SLOTS - 1.0) + 1;
@@ -209,11 +211,7 @@ impl Routes {
                     ROOT
                 }
                 Some((node_level, _)) if node_level == level => {
-                    return Some(Route {
-                        child: Child::new(ROOT, None),
-                        low: Bytes::new(),
-                        high: Bytes::new(),
-                    });
+                    return Some(Route::new(Child::new(ROOT, None), Bytes::new(), Bytes::new()));
                 }
                 Some((node_level, route)) if node_level == level + 1 => return Some(route),
                 Some((_, route)) => {

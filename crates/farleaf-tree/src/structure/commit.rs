@@ -19,7 +19,6 @@ use super::Structure;
 use super::merge::Adoption;
 use super::overflow::OverflowChanges;
 use super::split::{NewNode, Split};
-use crate::compaction_queue::has_shrunk;
 use crate::format::forecast::Forecast;
 use crate::format::image::{Difference, Image, Layout};
 use crate::format::node::ROOT;
@@ -187,15 +186,6 @@ impl Structure {
         }
     }
 
-    /// Arranges for a node that had `initial_count` entries to be compacted once it is unlocked.
-    pub(crate) fn note_shrinkage(&self, guard: &Guard, initial_count: usize) {
-        if guard.get_state().pointer != ROOT
-            && has_shrunk(&guard.node, initial_count, self.worker.options.max_node_entries)
-        {
-            guard.get_state().needs_compaction.set(true);
-        }
-    }
-
     /// Replaces `guard.image` and runs step 1. Returns what to write, or `None` after a cancellation.
     async fn encode_node(
         self: &Rc<Self>,
@@ -207,6 +197,7 @@ impl Structure {
         if !change.overflow.is_empty() {
             self.overflow.claim_unlinked(&mut change.overflow).await?;
         }
+        let is_append = change.hint.is_append(&guard.node);
         let plan = self.plan_node(guard, change, commit).await;
         if !matches!(plan, Ok(Some(_))) {
             self.overflow.finalize_claims(std::mem::take(&mut change.overflow), false);
@@ -223,7 +214,8 @@ impl Structure {
         let image = Image::encode(self.session.get_checksum_key(), pointer, &guard.node, layout);
         let difference =
             guard.image.compute_difference(self.session.get_checksum_key(), pointer, &image);
-        guard.image = image;
+        let old_image = std::mem::replace(&mut guard.image, image);
+        self.update_hint(guard, &old_image, is_append, !commit.new_nodes.is_empty());
         Ok(Some(difference))
     }
 

@@ -40,6 +40,8 @@ const FORECAST_DELAY: Duration = Duration::from_millis(50);
 struct Downlink {
     pin: Pin,
     child: Child,
+    /// The encoded child and its directory.
+    value: Vec<u8>,
     level: u8,
     high: Bytes,
     /// The task that inserts it, unless another one does with its own.
@@ -89,6 +91,7 @@ impl Structure {
         let create_downlink = |(guard, _permit): (Guard, _)| Downlink {
             pin: guard.pin_node(),
             child: guard.get_image().create_child(guard.get_state().pointer),
+            value: self.encode_downlink(&guard),
             level,
             high: copy_bytes(guard.get_outline().high),
             task_id,
@@ -151,7 +154,7 @@ impl Structure {
         let is_taken = |downlink: &mut Downlink| {
             downlink.level + 1 == parent.level
                 && parent.covers(Probe::below(&downlink.high))
-                && budget.admit_entry(&downlink.high, &downlink.child.encode())
+                && budget.admit_entry(&downlink.high, &downlink.value)
         };
         self.downlinks.queued.borrow_mut().extract_if(.., is_taken).collect()
     }
@@ -183,7 +186,10 @@ impl Structure {
                 self.fabric.count_event("post_replaced_merged_node");
                 replaced.push(current.pointer);
             }
-            node.set_child(index, downlink.child);
+            node.entries.replace_value(index, StoredValue::from_inline(&downlink.value));
+        }
+        if !downlinks.is_empty() {
+            self.hint_updates.apply_updates(&mut parent.node);
         }
         if !replaced.is_empty() {
             self.allocator.free_nodes(&replaced).await;

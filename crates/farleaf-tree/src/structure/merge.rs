@@ -18,12 +18,12 @@
 use std::rc::Rc;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::layout::Pointer;
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::table::NodeState;
 use farleaf_pool::{Intent, NoWritableNode, Priority, wait_for_reply};
 use futures::future::join_all;
 
-use crate::entries::Entries;
+use crate::entries::{Entries, StoredValue};
 use crate::format::node::{Child, Node, ROOT};
 use crate::format::split::SplitHint;
 use crate::locks::Guard;
@@ -105,19 +105,18 @@ impl Structure {
         let mut remaining = marked;
         while let Some((_, high)) = remaining.last() {
             let mut parent = self.acquire_node(level + 1, Probe::below(high)).await?;
-            let initial_count = parent.node.entries.len();
             while let Some((node, rest)) = remaining.split_last()
                 && parent.node.covers(Probe::below(&node.1))
             {
                 if let Some(index) = find_separator(&parent.node, node) {
-                    let right = parent.node.get_child(index + 1);
-                    parent.node.set_child(index, right);
+                    let right = parent.node.entries.get_value(index + 1).to_vec();
+                    parent.node.entries.replace_value(index, StoredValue::from_inline(&right));
                     parent.node.entries.remove(index + 1..index + 2);
                 }
                 remaining = rest;
             }
             self.commit_merge_step(&mut parent).await?;
-            self.note_shrinkage(&parent, initial_count);
+            parent.get_state().freed_bytes.set(NODE_BYTES);
         }
         Ok(())
     }
@@ -264,6 +263,9 @@ impl Structure {
                 entries.extend_from(&node.entries, 0..node.entries.len());
             }
             right.node.entries = entries;
+            if !leaves.is_empty() {
+                right.node.revise_geometry();
+            }
             let adoption = self.adopt_merges(&right).await;
             match leaves.is_empty() {
                 true => self.commit_merge_step(&mut right).await?,

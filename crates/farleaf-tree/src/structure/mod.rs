@@ -11,12 +11,14 @@
 //! | `refusal` | The wait of a request for the nodes that other workers have claimed |
 //! | `forecaster`, `tail_plan` | The cuts and the nodes of the next leaves of a tail |
 //! | `downlink` | Naming new nodes in their parent |
+//! | `hints` | Updating the geometry and the directory of a node in its parent |
 //! | `merge` | Merging nodes into their right siblings |
 
 mod acquire;
 mod commit;
 mod downlink;
 mod forecaster;
+mod hints;
 mod merge;
 mod overflow;
 mod refusal;
@@ -31,6 +33,7 @@ use farleaf_pool::Allocator;
 pub(crate) use self::acquire::BlockedNode;
 pub(crate) use self::commit::{Change, PostedCommit};
 use self::downlink::DownlinkQueue;
+use self::hints::HintUpdates;
 pub(crate) use self::merge::{MAX_MARKED_RUN, Separator, list_marked_children};
 pub(crate) use self::overflow::{OverflowChanges, OverflowStore};
 use self::split::Splitter;
@@ -49,6 +52,7 @@ pub(crate) struct Structure {
     allocator: Rc<Allocator>,
     splitter: Splitter,
     downlinks: DownlinkQueue,
+    hint_updates: HintUpdates,
     /// The commits of the merges of this session.
     pub(crate) merge_commit_count: Cell<u64>,
     /// The load requests of this session whose tasks have not ended.
@@ -71,6 +75,7 @@ impl Structure {
             overflow: OverflowStore::new(context.clone(), allocator.clone(), node_permits.clone()),
             splitter: Splitter::new(context.clone(), allocator.clone(), &admission),
             downlinks: DownlinkQueue::default(),
+            hint_updates: HintUpdates::default(),
             merge_commit_count: Cell::default(),
             running_load_count: Cell::default(),
             context,

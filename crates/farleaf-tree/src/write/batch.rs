@@ -24,8 +24,6 @@ pub(super) struct Batch {
     operations: Vec<Operation>,
     results: Vec<OperationResult>,
     remote_count: usize,
-    /// The entries of the leaf before the batch, if that removes any.
-    initial_count: Option<usize>,
 }
 
 impl Batch {
@@ -81,13 +79,13 @@ impl BatchCommitter {
         let mut results = self.evaluate_batch(guard, &operations, values, &arena, &mut evaluation);
         let Evaluation { edits, changes, regrouping, .. } = &mut evaluation;
         HotRange::record_inserts(guard, edits, changes.insert_count, self.fabric.get_time());
-        let initial_count = changes.has_shrunk.then(|| guard.get_image().get_entry_count());
+        guard.get_state().freed_bytes.update(|count| count + changes.freed_bytes);
         let staging = stage_edits(guard, edits, std::mem::take(changes), may_edit_blocks);
         let regrouping = std::mem::take(regrouping);
         drop(evaluation);
         self.regroup_batch(&mut operations, &mut results, regrouping);
         let remote_count = self.record_senders(guard, &operations);
-        (Batch { operations, results, remote_count, initial_count }, staging)
+        (Batch { operations, results, remote_count }, staging)
     }
 
     /// Records who writes to the leaf, and returns how many of `operations` are remote. A write that is parked
@@ -204,15 +202,11 @@ impl BatchCommitter {
     #[inline]
     pub(super) fn record_publication(
         &self,
-        guard: &mut Guard,
+        guard: &Guard,
         batch: &mut Batch,
         is_in_flight: bool,
         frame_count: u32,
     ) {
-        if let Some(initial_count) = batch.initial_count {
-            guard.decode_entries();
-            self.structure.note_shrinkage(guard, initial_count);
-        }
         let is_answered_now = is_in_flight
             && (self.is_at_home(guard)
                 || self.fabric.has_bug(SeededBug("answer-before-publication")));

@@ -10,7 +10,7 @@ use std::task;
 use std::time::Duration;
 
 use bumpalo::Bump;
-use farleaf_fabric::{Purpose, Ticket};
+use farleaf_fabric::{Purpose, SeededBug, Ticket};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Lock, PendingCommit, PostedLock, is_lock_cached};
 use smallvec::SmallVec;
@@ -18,13 +18,15 @@ use smallvec::SmallVec;
 use super::combiner::Combiner;
 use super::mutation::apply_mutation;
 use crate::context::{Context, deref_to_context};
-use crate::entries::{Edit, Effect, StoredValue};
+use crate::entries::{Effect, StoredValue};
+use crate::format::fill::{UNDERFULL, count_freed_bytes};
 use crate::format::geometry::HEADER_BYTES;
 use crate::format::image::decode_node;
-use crate::format::leaf_part::{LeafPart, PartDifference};
+use crate::format::leaf_part::{LockedBlock, PartDifference};
+use crate::format::node::Child;
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::format::view::View;
-use crate::key::{OPEN_RANGE_POSITION, Probe};
+use crate::key::Probe;
 use crate::locks::{COMMIT_ROUND_TRIPS, LocalLatch, NodeLockState};
 use crate::operation::{Operation, OperationResult, Origin};
 use crate::pending::RequestId;
@@ -33,8 +35,8 @@ use crate::request::Write;
 use crate::routes::window::Window;
 use crate::structure::Structure;
 
-/// A delete that leaves less of its slot used takes the whole leaf, which may have to be merged.
-const MIN_BLOCK_FILL: f32 = 0.6;
+/// A write that leaves more of its slot to entries is taken as a sign that the leaf is not underfull.
+const MAX_SPARSE_FILL: f32 = 0.5;
 const PREFETCH_DISTANCE: usize = 4;
 
 /// What the router needs to take a write back.
@@ -66,9 +68,12 @@ enum Step {
         commit: PendingCommit,
         difference: PartDifference,
         result: OperationResult,
+        min_fill: Option<f32>,
     },
     /// The ticket publishes the write, or confirms the epoch of one that has changed nothing.
     Finish(OperationResult),
+    /// The ticket reads the whole leaf after its commit, without the lock. Below `min_fill` it is compacted.
+    Measure { pointer: Pointer, min_fill: f32 },
 }
 
 pub(super) struct BlockWriter {
@@ -163,9 +168,9 @@ impl BlockWriter {
         let mut windows = [None; PREFETCH_GROUP];
         self.worker.cache.borrow().visit_leaves(&probes, |index, leaf| {
             let child = leaf.get_child();
-            windows[index] = match (child.geometry, leaf.get_position()) {
+            windows[index] = match leaf.locate_key(probes[index].key) {
                 _ if child.is_marked => None,
-                (Some(geometry), Some(position @ OPEN_RANGE_POSITION..)) => {
+                Some((child @ Child { geometry: Some(geometry), .. }, position)) => {
                     let slot =
                         geometry.clamp_slot(position * geometry.get_slot_count() as f32 - 0.5);
                     Some(Window::for_slots(child, slot..slot + 2))
@@ -238,7 +243,7 @@ impl BlockWriter {
                 farleaf_fabric::prefetch(&*latch.state);
                 difference.list_patches().for_each(|patch| farleaf_fabric::prefetch(patch.bytes));
             }
-            Step::Finish(_) => {}
+            Step::Finish(_) | Step::Measure { .. } => {}
         }
     }
 
@@ -262,14 +267,29 @@ impl BlockWriter {
             Step::Load { latch, lock, window } => {
                 self.apply_write(request, latch, lock, window, [bytes, bytes])
             }
-            Step::Replicate { latch, lock, commit, difference, result } => {
-                let _purpose = Purpose::Commit.enter();
+            Step::Replicate { latch, lock, commit, difference, result, min_fill } => {
+                let (_purpose, pointer) = (Purpose::Commit.enter(), latch.state.pointer);
                 let ticket = commit.publish(&self.session, &lock, difference.list_patches());
                 let member = self.session.get_primary_index(lock.get_node());
                 drop((lock, latch));
                 self.update_statistics(|statistics| statistics.commits += 1);
                 self.fabric.count_event("block_committed");
                 self.add_write(member, BlockWrite { request, ticket, step: Step::Finish(result) });
+                if let Some(min_fill) = min_fill {
+                    let ticket = self.session.read_primary(pointer.node, 0, NODE_BYTES);
+                    self.add_write(
+                        member,
+                        BlockWrite { request, ticket, step: Step::Measure { pointer, min_fill } },
+                    );
+                }
+            }
+            Step::Measure { pointer, min_fill } => {
+                let view = View::from_start(self.session.get_checksum_key(), pointer, bytes);
+                if view.measure_fill(self.worker.options.max_node_entries) < min_fill
+                    && let Some(high) = view.get_high()
+                {
+                    self.structure.locks.compactions.add_node(0, high);
+                }
             }
             Step::Finish(result) => Origin::Request(request.id).complete_locally(self, result),
         }
@@ -319,9 +339,10 @@ impl BlockWriter {
             edit_blocks(header, &window.create_view(session.get_checksum_key(), bytes), &write)
         });
         drop(write);
-        let Some((result, difference)) = edit.flatten() else {
+        let Some(edit) = edit.flatten() else {
             return self.load_leaf(request, latch, lock, window, bytes);
         };
+        let (min_fill, BlockEdit { result, difference, .. }) = (self.choose_min_fill(&edit), edit);
         if !self.worker.pending.set_may_have_applied(request.id, difference.is_some()) {
             return;
         }
@@ -329,12 +350,28 @@ impl BlockWriter {
         let step = match difference {
             Some(difference) => {
                 let commit = session.start_commit(&lock, difference.list_patches(), None);
-                Step::Replicate { latch, lock, commit, difference, result }
+                Step::Replicate { latch, lock, commit, difference, result, min_fill }
             }
             None => Step::Finish(result),
         };
-        let ticket = session.get_replica_links(node)[0].ping();
-        self.add_write(session.get_backup_index(node), BlockWrite { request, ticket, step });
+        let is_unconfirmed =
+            matches!(step, Step::Finish(_)) && self.fabric.has_bug(SeededBug("witness-is-source"));
+        let member = match is_unconfirmed {
+            true => session.get_primary_index(node),
+            false => session.get_backup_index(node),
+        };
+        let ticket = session.get_member_link(member).ping();
+        self.add_write(member, BlockWrite { request, ticket, step });
+    }
+
+    /// Returns the fill below which the leaf of `edit` is compacted, unless it need not be measured.
+    #[inline]
+    fn choose_min_fill(&self, edit: &BlockEdit) -> Option<f32> {
+        let max_entries = self.worker.options.max_node_entries;
+        (edit.freed_bytes > 0 && edit.block_fill < MAX_SPARSE_FILL).then_some(())?;
+        let min_fill =
+            self.structure.locks.compactions.record_shrinkage(edit.freed_bytes, max_entries);
+        (min_fill == UNDERFULL || edit.block_fill == 0.0).then_some(min_fill)
     }
 
     /// Returns whether `bytes` of `window` show that a further entry does not exceed `max_node_entries`.
@@ -382,27 +419,31 @@ impl BlockWriter {
     }
 }
 
-/// Returns the result of `write` and what it changes, or `None` if that needs more than `view`.
+/// The outcome of a write that needs only the blocks that were read.
+struct BlockEdit {
+    result: OperationResult,
+    difference: Option<PartDifference>,
+    freed_bytes: usize,
+    /// The share of its slot that the entries of the block take afterwards, if it frees any bytes.
+    block_fill: f32,
+}
+
+/// Returns `None` if `write` needs more than `view`.
 #[inline]
-fn edit_blocks(
-    header: &[u8],
-    view: &View<'_>,
-    write: &Write,
-) -> Option<(OperationResult, Option<PartDifference>)> {
-    let mut part = LeafPart::decode(header, view, &write.key)?;
-    let position = part.node.entries.search_key(&write.key);
-    let current = position.ok().map(|index| part.node.entries.get_stored(index));
+fn edit_blocks(header: &[u8], view: &View<'_>, write: &Write) -> Option<BlockEdit> {
+    let block = LockedBlock::find(header, view, &write.key)?;
+    let current = block.find_value();
     current.is_none_or(|value| !value.is_overflow()).then_some(())?;
     let (is_envelope, arena) = (current.is_some_and(StoredValue::is_envelope), Bump::new());
     let (effect, result) = apply_mutation(write, current.map(|it| it.bytes), is_envelope, &arena);
-    if effect == Effect::None || (effect == Effect::Remove && position.is_err()) {
-        return Some((result, None));
+    if effect == Effect::None || (effect == Effect::Remove && current.is_none()) {
+        return Some(BlockEdit { result, difference: None, freed_bytes: 0, block_fill: 1.0 });
     }
     let is_reference = write.stores_envelope();
     let value = effect.get_value().map(|bytes| StoredValue { bytes, is_reference });
-    part.node.entries.apply_edits(&[Edit { key: &write.key, value }]);
-    let difference = part.encode(view.checksum_key).or_else(|| part.encode_with_neighbors(view))?;
-    let min_bytes = part.get_max_bytes() as f32 * MIN_BLOCK_FILL;
-    (value.is_some() || difference.get_byte_count() as f32 >= min_bytes)
-        .then_some((result, Some(difference)))
+    let difference = block.encode_edit(view, value)?;
+    let [old_length, length] = [current, value].map(|it| Some(it?.bytes.len()));
+    let freed_bytes = count_freed_bytes(&write.key, old_length, length);
+    let block_fill = if freed_bytes > 0 { difference.measure_block_fill(view) } else { 1.0 };
+    Some(BlockEdit { result, difference: Some(difference), freed_bytes, block_fill })
 }

@@ -14,6 +14,7 @@ use crate::delegation::is_overwrite;
 use crate::entries::{Edit, Effect, StoredValue};
 use crate::format::block::encode_excerpt;
 use crate::format::cursor::BlockCursor;
+use crate::format::fill::count_freed_bytes;
 use crate::key::{compare_keys, copy_bytes, count_common_bytes, get_coordinate};
 use crate::locks::Guard;
 use crate::operation::{Action, Operation, OperationResult, Redirect, Rejection, Sender};
@@ -30,7 +31,7 @@ pub(super) struct LeafChanges {
     pub(super) insert_count: usize,
     pub(super) has_grown: bool,
     pub(super) has_overwrite: bool,
-    pub(super) has_shrunk: bool,
+    pub(super) freed_bytes: usize,
     pub(super) overflow: OverflowChanges,
 }
 
@@ -86,7 +87,7 @@ impl<'a> Evaluation<'a> {
         changes.insert_count += usize::from(stored.is_none() && value.is_some());
         changes.has_grown |= length > old_length && !write.removes_envelope();
         changes.has_overwrite |= stored.is_some() && value.is_some();
-        changes.has_shrunk |= stored.is_some() && value.is_none();
+        changes.freed_bytes += count_freed_bytes(&write.key, old_length, length);
         self.edits.push(Edit { key: &write.key, value });
     }
 }

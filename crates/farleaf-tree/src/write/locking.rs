@@ -281,6 +281,10 @@ fn read_fences(
     high: Option<Bytes>,
 ) -> (Option<Span>, Option<LeftLink>) {
     let view = View::from_start(checksum_key, pointer, image);
+    // A leaf stays frozen after it is freed, and the worker that has claimed its node declines every write.
+    if view.header.is_some_and(|header| header.is_frozen) {
+        return (None, None);
+    }
     let span =
         view.get_low().zip(high.or_else(|| view.get_high())).map(|(low, high)| Span { low, high });
     (span, view.get_low().zip(view.header.and_then(|header| header.left)))

@@ -74,10 +74,10 @@ impl CommitPipeline {
                 if let Some(later) = queue.get(PREFETCH_DISTANCE) {
                     later.guard.prefetch_node();
                 }
-                let Replicating { mut guard, difference, commit, mut batch, turn } = next;
+                let Replicating { guard, difference, commit, mut batch, turn } = next;
                 let publication =
                     committer.structure.publish_difference(&guard, &difference, commit);
-                committer.record_publication(&mut guard, &mut batch, true, FRAME_COUNT);
+                committer.record_publication(&guard, &mut batch, true, FRAME_COUNT);
                 let state = guard.get_state().clone();
                 drop(guard);
                 if !batch.is_answered() {
