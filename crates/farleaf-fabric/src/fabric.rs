@@ -46,7 +46,8 @@ pub struct Traffic {
 pub struct Fabric {
     shared: Rc<LinkShared>,
     random: RefCell<fastrand::Rng>,
-    process_id: Cell<Option<u64>>,
+    process_id: Cell<u64>,
+    thread_index: Cell<u64>,
     max_level: Cell<FormatLevel>,
     new_links: RefCell<Vec<Rc<Link>>>,
     /// By address.
@@ -66,7 +67,8 @@ impl Fabric {
         Rc::new(Self {
             shared: Rc::new(LinkShared::new(Rc::new(Clock::default()))),
             random: RefCell::new(fastrand::Rng::with_seed(seed)),
-            process_id: Cell::new(None),
+            process_id: Cell::new(fastrand::Rng::with_seed(!seed).u64(..)),
+            thread_index: Cell::new(0),
             max_level: Cell::new(FormatLevel::LATEST),
             new_links: RefCell::default(),
             estimators: RefCell::default(),
@@ -107,14 +109,20 @@ impl Fabric {
         self.random.borrow_mut().u64(..)
     }
 
-    /// Returns the random id that the fabrics of one process share, unless this is the only one.
-    pub fn get_process_id(&self) -> Option<u64> {
+    /// Returns the random id that the fabrics of one process share.
+    pub fn get_process_id(&self) -> u64 {
         self.process_id.get()
     }
 
-    /// For the driver: sets the id of the process.
-    pub fn set_process_id(&self, process_id: u64) {
-        self.process_id.set(Some(process_id));
+    /// Returns the index of this fabric among those of its process.
+    pub fn get_thread_index(&self) -> u64 {
+        self.thread_index.get()
+    }
+
+    /// For the driver: makes this the fabric with `thread_index` of a process that has several.
+    pub fn set_process_id(&self, process_id: u64, thread_index: u64) {
+        self.process_id.set(process_id);
+        self.thread_index.set(thread_index);
     }
 
     /// Returns the highest format level that this program supports.

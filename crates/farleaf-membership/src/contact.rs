@@ -15,6 +15,9 @@ const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bits of a lease id that come from the id of its process. The high bits order the turns of
 /// recoverers and the low bits choose members, so both stay random.
 const PROCESS_TAG_MASK: u64 = 0xf_ffff << 20;
+/// The bits of a lease id that tell the fabrics of one process apart.
+const THREAD_TAG_MASK: u64 = 0xff << 40;
+const WORKER_TAG_MASK: u64 = PROCESS_TAG_MASK | THREAD_TAG_MASK;
 
 /// Posts `call` at once, and returns its answer.
 pub(super) fn send_call(
@@ -87,14 +90,20 @@ pub(super) fn release_lease(link: &Rc<Link>, lease: LeaseId) -> impl Future<Outp
 pub(super) fn generate_lease_id(fabric: &Fabric) -> LeaseId {
     // A lock word uses the two highest bits for flags.
     let random_bits = fabric.generate_random() >> 2;
-    let tag = fabric.get_process_id().unwrap_or(random_bits) & PROCESS_TAG_MASK;
+    let thread_tag = fabric.get_thread_index() << THREAD_TAG_MASK.trailing_zeros();
+    let tag = fabric.get_process_id() & PROCESS_TAG_MASK | thread_tag & THREAD_TAG_MASK;
     // Allocation tables give the owners 0 and 1 a meaning of their own.
-    LeaseId((random_bits & !PROCESS_TAG_MASK | tag).max(2))
+    LeaseId((random_bits & !WORKER_TAG_MASK | tag).max(2))
 }
 
 /// Returns a number that is equal for the leases of one process, and rarely for those of two.
 pub(super) fn get_process_tag(lease: LeaseId) -> u64 {
     lease.0 & PROCESS_TAG_MASK
+}
+
+/// Returns a number that is equal for the leases of one worker, and rarely for those of two.
+pub fn get_worker_tag(lease: LeaseId) -> u64 {
+    lease.0 & WORKER_TAG_MASK
 }
 
 /// Sleeps for a random time below `limit`.

@@ -50,7 +50,7 @@ mod upkeep;
 mod usage;
 mod veto;
 
-pub use self::contact::sleep_randomly;
+pub use self::contact::{get_worker_tag, sleep_randomly};
 pub use admin::{
     add_server, drain_server, force_drain_server, join_with_timeout, replace_server,
     restore_backups,

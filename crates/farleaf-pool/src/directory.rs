@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseInfo};
 use farleaf_fabric::{Epoch, LeaseId, Notify};
-use farleaf_membership::{Lease, sleep_randomly};
+use farleaf_membership::{Lease, get_worker_tag, sleep_randomly};
 use futures::future::{join, join_all};
 
 use crate::layout::locate_revocation_mark;
@@ -131,6 +131,14 @@ impl Directory {
             self.refresh_table(home).await;
         }
         is_retained()
+    }
+
+    /// Lists the leases again, and returns those that have a session, each by the tag of its worker.
+    pub async fn list_sessions(&self) -> BTreeMap<u64, LeaseId> {
+        self.refresh_table(self.get_own_home()).await;
+        let table = self.get_table(self.get_own_home());
+        let sessions = table.values().filter(|it| it.is_retained && it.ended_for_ms.is_none());
+        sessions.map(|info| (get_worker_tag(info.id), info.id)).collect()
     }
 
     /// Returns the leases that have ended on some member, with the shortest time since then.

@@ -14,7 +14,7 @@ use crate::link_queues::LinkQueues;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
 use crate::pending::{PendingTable, RequestId};
-use crate::request::{Bytes, Cause};
+use crate::request::{Bytes, Cause, Span};
 use crate::statistics::Statistics;
 use crate::work_queue::WorkQueue;
 
@@ -25,10 +25,8 @@ pub(crate) struct WorkerState {
     pub(crate) cache: RefCell<Cache>,
     pub(crate) is_preloaded: Cell<bool>,
     pub(crate) loss_record: RecordCache,
-    /// The tails that the worker held when its writes could last complete.
-    pub(crate) held_tails: RefCell<Vec<Pointer>>,
-    /// The number of workers when `held_tails` was recorded.
-    pub(crate) live_count: Cell<usize>,
+    /// The hot ranges and their holders when the writes of the worker could last complete.
+    pub(crate) saved_hints: RefCell<Vec<(Span, LeaseId)>>,
     /// The linked nodes whose downlinks were abandoned while a shard had no backup.
     pub(crate) deferred_downlinks: RefCell<BTreeSet<Pointer>>,
     pub(crate) delays: DelayHistory,
@@ -50,7 +48,7 @@ pub(crate) struct Context {
     pub(crate) is_closing: Cell<bool>,
     /// The first search of this session for a proxy is running, so no write starts.
     pub(crate) awaits_proxy: Cell<bool>,
-    /// Until then, the backlog of many workers from before a new epoch is on its way.
+    /// Until then, the backlog from before a new epoch inflates the loads of the hot ranges.
     pub(crate) resuming_until: Cell<Timestamp>,
     /// The writes that the `Writer` retries once claimed nodes have been returned.
     pub(crate) refused_writes: WorkQueue<RequestId>,

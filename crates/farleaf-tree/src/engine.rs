@@ -22,7 +22,6 @@ use crate::cache::Cache;
 use crate::context::WorkerState;
 use crate::format::header::is_leaf;
 use crate::layers::Layers;
-use crate::maintenance::{reclaim_tails, sample_tails, wait_for_rejoins};
 use crate::options::EngineOptions;
 use crate::pending::{DetachedLookup, Lane, PendingTable};
 use crate::queues::{RequestQueues, rotate_items};
@@ -68,7 +67,7 @@ struct RunningSession {
 struct SessionControl {
     /// The engine is closing and has no request left.
     is_finished: Cell<bool>,
-    /// The other workers are still joining a new epoch.
+    /// The holders of the hot ranges are still joining a new epoch.
     awaits_rejoins: Cell<bool>,
     changed: Notify,
 }
@@ -148,8 +147,7 @@ impl Engine {
             cache: RefCell::new(Cache::new(options.cache_bytes)),
             is_preloaded: false.into(),
             loss_record: Default::default(),
-            held_tails: RefCell::default(),
-            live_count: Cell::default(),
+            saved_hints: RefCell::default(),
             deferred_downlinks: RefCell::default(),
             delays: Default::default(),
             proxy: Cell::default(),
@@ -411,17 +409,18 @@ impl Engine {
         if supervisor.expects_planned_change() {
             tasks.get_spawner().spawn(report_backlog(layers.context.clone(), supervisor.clone()));
         }
-        tasks.get_spawner().spawn(sample_tails(layers.locks.clone(), supervisor.clone()));
+        tasks
+            .get_spawner()
+            .spawn(layers.delegator.clone().save_hints_periodically(supervisor.clone()));
         // Within one epoch only this worker has a backlog, and others have taken its tails.
         let epoch = lease.configuration.epoch;
         if self.previous_epoch.replace(epoch).is_some_and(|previous| previous != epoch)
             && supervisor.accepts_writes()
         {
-            reclaim_tails(&layers.locks);
-            let (locks, control) = (layers.locks.clone(), control.clone());
+            let (layers, control) = (layers.clone(), control.clone());
             control.awaits_rejoins.set(true);
             tasks.get_spawner().spawn(async move {
-                wait_for_rejoins(&locks).await;
+                layers.resume_delegation().await;
                 control.awaits_rejoins.set(false);
             });
         }

@@ -48,9 +48,10 @@ const SERVING_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Layers {
     pub(crate) context: Rc<Context>,
     pub(crate) admission: Rc<Admission>,
-    pub(crate) locks: Rc<LockTable>,
+    pub(crate) delegator: Rc<Delegator>,
     pub(crate) routes: Rc<Routes>,
     pub(crate) reader: Rc<Reader>,
+    locks: Rc<LockTable>,
     allocator: Rc<Allocator>,
     inbox: Rc<Inbox>,
     outbox: Rc<Outbox>,
@@ -114,7 +115,7 @@ impl Layers {
             context.clone(),
             structure.clone(),
             inbox.clone(),
-            delegator,
+            delegator.clone(),
             responder.clone(),
         );
         let reader = Reader::new(context.clone(), routes.clone(), writer.clone());
@@ -141,6 +142,7 @@ impl Layers {
         Rc::new(Self {
             context,
             admission,
+            delegator,
             routes,
             locks,
             reader,
@@ -153,6 +155,12 @@ impl Layers {
             batch_owner,
             range_deleter,
         })
+    }
+
+    /// Lets the hot ranges of the last epoch keep their holders. No write may start before it returns.
+    pub(crate) async fn resume_delegation(&self) {
+        self.inbox.expect_requests();
+        self.delegator.restore_hints().await;
     }
 
     /// Handles the replies that no task waits for. It precedes the run of the tasks.

@@ -205,6 +205,10 @@ impl<V> RangeMap<V> {
         item.value
     }
 
+    pub(crate) fn list_values(&self) -> impl Iterator<Item = &V> {
+        self.chunks.iter().flat_map(|chunk| &chunk.items).map(|item| &item.value)
+    }
+
     pub(crate) fn retain(&mut self, mut is_kept: impl FnMut(&V) -> bool) {
         for chunk_index in (0..self.chunks.len()).rev() {
             for index in (0..self.chunks[chunk_index].items.len()).rev() {

@@ -85,7 +85,9 @@ fn cut_off_large_process(seeded_bug: Option<SeededBug>) -> u64 {
     let mut pool = Pool::new(2, 4, NetworkOptions { seeded_bug, ..NetworkOptions::default() });
     (0..11).for_each(|_| pool.start_worker());
     let hosts: Vec<_> = pool.workers[3..].iter().map(|(host, _)| *host).collect();
-    hosts.iter().for_each(|&host| pool.network.get_fabric(host).set_process_id(1 << 30));
+    for (thread_index, &host) in (0..).zip(&hosts) {
+        pool.network.get_fabric(host).set_process_id(1 << 30, thread_index);
+    }
     pool.wait_for_writes();
     for host in hosts {
         pool.network.add_cut(Cut { host: Some(host), server: Some(ServerId(2)), direction: None });

@@ -188,8 +188,10 @@ fn a_single_write_keeps_the_lock_of_a_tail_only_among_many_workers() {
     for (worker_count, expected_count) in [(2, 0), (12, 1)] {
         let mut cluster = Cluster::new(1, create_options(Some(100), 8));
         let worker = cluster.connect_workers(worker_count)[0];
-        cluster.run_for(Duration::from_secs(1));
+        // An empty leaf is no tail.
         cluster.execute(worker, create_put(&create_key(0), b"")).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        cluster.execute(worker, create_put(&create_key(1), b"")).unwrap();
         cluster.run_for(Duration::from_millis(10));
         assert_eq!(cluster.network.list_lock_words().len(), expected_count);
     }

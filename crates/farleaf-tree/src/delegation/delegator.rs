@@ -335,7 +335,7 @@ impl Delegator {
         {
             if peer.is_stalled(&self.session) || !self.has_backlog(holder, peer) {
                 self.fabric.count_event("holder_stalled");
-                self.hints.borrow_mut().remove_holder(holder);
+                self.hints.borrow_mut().remove_stalled_holder(holder, self.fabric.get_time());
             }
             operations.append(&mut peer.withheld);
         }

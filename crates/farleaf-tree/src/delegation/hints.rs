@@ -116,6 +116,16 @@ impl Hints {
         }
     }
 
+    /// Returns the span and the holder of each hint.
+    pub(super) fn list_hints(&self) -> Vec<(Span, LeaseId)> {
+        self.0.list_values().map(|hint| (hint.span.clone(), hint.holder)).collect()
+    }
+
+    /// As [`Hints::remove_holder`], but keeps the ranges whose locks `holder` may still be taking at `now`.
+    pub(super) fn remove_stalled_holder(&mut self, holder: LeaseId, now: Timestamp) {
+        self.0.retain(|hint| hint.holder != holder || now < hint.redirected_until);
+    }
+
     pub(super) fn remove_holder(&mut self, holder: LeaseId) {
         self.0.retain(|hint| hint.holder != holder);
     }

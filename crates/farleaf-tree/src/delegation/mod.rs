@@ -7,6 +7,7 @@
 //! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
 //! | `superseding` | The puts of slow senders, whose echoes are too late for a hot key |
 //! | `handoff` | Which worker should hold a hot range |
+//! | `resumption` | The holders of the hot ranges in a new epoch |
 //! | `progress` | The delays of this worker, which it reports to the others |
 //! | `proxy` | The faster worker that locks leaves for this one |
 //! | `revocation` | The lease of a holder that hardly progresses |
@@ -19,6 +20,7 @@ mod peer;
 mod progress;
 mod proxy;
 mod responder;
+mod resumption;
 mod revocation;
 mod superseding;
 

@@ -7,14 +7,12 @@
 //! | `compaction` | Which nodes to merge |
 //! | `repair` | The unfinished work of failed workers |
 //! | `relocation` | Contended leaves on slow memory servers |
-//! | `reclaim` | The tails that this worker held in its last session |
 
 mod compaction;
 mod load;
 mod range_delete;
 mod range_queue;
 mod range_walk;
-mod reclaim;
 mod relocation;
 mod repair;
 
@@ -22,6 +20,5 @@ pub(crate) use self::compaction::Compactor;
 pub use self::load::estimate_load_bytes;
 pub(crate) use self::load::load_entries;
 pub(crate) use self::range_queue::RangeDeleter;
-pub(crate) use self::reclaim::{reclaim_tails, sample_tails, wait_for_rejoins};
 pub(crate) use self::relocation::relocate_leaves;
 pub(crate) use self::repair::TreeRepairer;

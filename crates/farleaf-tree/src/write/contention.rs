@@ -114,16 +114,11 @@ impl ContentionPredictor {
         })
     }
 
-    /// Returns whether the queue will wait for the copy of its shard, or for the backlog of a new epoch.
+    /// Returns whether the queue will wait for the copy of its group.
     #[inline]
     pub(super) fn expects_long_wait(&self, state: &NodeLockState) -> bool {
-        let awaits_shard = || {
-            !self.session.is_fully_writable()
-                && !self.session.is_writable(state.pointer.node)
-                && self.queues.has_write(state)
-        };
-        let is_resuming = self.fabric.get_time() < self.resuming_until.get();
         !state.is_held_leaf()
-            && (awaits_shard() || (is_resuming && self.expects_contended_tail(state)))
+            && !self.session.is_writable(state.pointer.node)
+            && self.queues.has_write(state)
     }
 }

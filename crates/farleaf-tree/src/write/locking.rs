@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
-use farleaf_pool::layout::Pointer;
+use farleaf_pool::layout::{NodeId, Pointer};
 use farleaf_pool::{ChecksumKey, get_lock_holder, is_lock_cached};
 use futures::future::join;
 
@@ -39,8 +39,8 @@ impl LeafLocker {
     pub(super) fn try_take_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
         let is_ready = self.may_hold_leaves()
             && state.get_successor().is_none()
-            && self.session.is_fully_writable()
-            && self.session.can_commit(state.pointer.node);
+            && self.session.can_commit(state.pointer.node)
+            && (self.session.is_fully_writable() || self.find_stalled_parent(state).is_none());
         is_ready.then(|| self.structure.locks.try_take_leaf(state))?
     }
 
@@ -160,14 +160,18 @@ impl LeafLocker {
         if self.queues.has_write(state) {
             self.session.wait_until_writable(state.pointer.node).await;
         }
-        let parent = self.queues.with_queue(state, |LeafQueue { operations, .. }| {
-            let probe = operations.iter().find(|it| it.is_write())?.action.get_probe();
-            self.structure.find_stalled_parent(probe, operations.len())
-        });
-        if let Some(parent) = parent {
+        if let Some(parent) = self.find_stalled_parent(state) {
             self.fabric.count_event("leaf_awaits_parent");
             self.session.wait_until_writable(parent).await;
         }
+    }
+
+    /// Returns the parent of the leaf, if the writes of its queue should wait for the copy of that.
+    fn find_stalled_parent(&self, state: &NodeLockState) -> Option<NodeId> {
+        self.queues.with_queue(state, |LeafQueue { operations, .. }| {
+            let probe = operations.iter().find(|it| it.is_write())?.action.get_probe();
+            self.structure.find_stalled_parent(probe, operations.len())
+        })
     }
 
     /// Waits a little for the merger. The leaf may also have been absorbed long ago. Helping takes the

@@ -215,11 +215,11 @@ impl Writer {
 
     #[inline]
     pub(super) fn route_to_leaf(self: &Rc<Self>, state: &Rc<NodeLockState>, operation: Operation) {
-        // The sender of a write waits for an unwritable shard itself, and so knows the outcome.
+        // The sender of a write waits for a shard without a backup itself, and so knows the outcome.
         if operation.is_remote()
             && (!self.may_hold_leaves()
                 || state.is_yielding(self.fabric.get_time())
-                || (operation.is_write() && !self.session.is_writable(state.pointer.node)))
+                || (operation.is_write() && !self.session.has_backup(state.pointer.node)))
         {
             self.responder.decline_operation(operation, Redirect::Lock);
             return self.locks.release_if_unused(state);

@@ -15,6 +15,7 @@ use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -65,8 +66,10 @@ impl Driver {
     pub fn new(token: Option<&[u8]>) -> io::Result<Self> {
         let poller = Poller::new()?;
         static PROCESS_ID: OnceLock<u64> = OnceLock::new();
+        static DRIVER_COUNT: AtomicU64 = AtomicU64::new(0);
         let fabric = Fabric::new(getrandom::u64()?);
-        fabric.set_process_id(*PROCESS_ID.get_or_init(|| fabric.generate_random()));
+        let process_id = *PROCESS_ID.get_or_init(|| fabric.get_process_id());
+        fabric.set_process_id(process_id, DRIVER_COUNT.fetch_add(1, Ordering::Relaxed));
         let origin = Instant::now();
         fabric.enable_time_slices(move || origin.elapsed());
         let work_clock = Rc::<WorkClock>::default();
