@@ -1,4 +1,4 @@
-//! The time between the handoff of a tail and the first commit of its successor.
+//! Which tails are handed off, and the time until the first commit of their successor.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, HostId};
+use farleaf_sim::{BenchmarkOptions, Cluster, HostId, NetworkProfile, run_benchmark};
 
 use crate::raw_peer::RawPeer;
 use crate::support::create_options;
@@ -56,6 +56,19 @@ fn insert_until_handoff(cluster: &mut Cluster, workers: &[HostId]) -> HostId {
         }
     }
     panic!("no worker has handed off a tail");
+}
+
+/// In most seeds the home of the first holder is not the primary of the tail.
+#[test]
+fn the_only_range_of_a_holder_stays() {
+    for seed in 0..4 {
+        let mut options = BenchmarkOptions::new("single-tail", NetworkProfile::Slow);
+        (options.fleet.worker_count, options.fleet.entry_count) = (6, 10_000);
+        (options.server_count, options.rate, options.seed) = (6, 20_000.0, seed);
+        (options.warmup, options.duration) = (Duration::ZERO, Duration::from_secs(3));
+        let report = run_benchmark(&options).unwrap();
+        assert_eq!(report.step.counters.events.get("leaf_handed_off"), None, "seed {seed}");
+    }
 }
 
 /// The successor is paused, so the tail stays unlocked.
