@@ -285,6 +285,8 @@ impl Transfers {
         loop {
             self.work_added.wait_until(|| !self.unclaimed.borrow().is_empty()).await;
             let table = self.unclaimed.borrow_mut().pop_front().expect("the queue is not empty");
+            // Each of the steps of a copy would otherwise wait for the pace of its link.
+            let _suspension = self.lease.fabric.suspend_pace();
             if !self.is_writable(table) && self.get_urgent_group(table).complete_group().await? {
                 self.lease.fabric.count_event("group_copied_for_writer");
                 self.mark_group_copied(table);
@@ -323,8 +325,7 @@ impl Transfers {
         let read_at = self.lease.fabric.get_time();
         let (mut unlocked, locked_count) = self.update_progress().await?;
         let move_limit = self.get_move_limit(self.lease.fabric.get_time() - read_at);
-        let (member_count, live_count) =
-            (self.lease.links.len(), self.lease_tables.count_live().await?);
+        let live_count = self.lease_tables.count_live().await?;
         // All workers choose among the same transfers, so the limit also holds if they choose at the same time.
         let mut candidate_count = locked_count;
         unlocked.retain(|&(index, _)| {
@@ -347,8 +348,8 @@ impl Transfers {
             Purpose::Precopy(_) => {
                 GROUP_INTERVAL / PRECOPY_COUNT as u32 * live_count.min(PRECOPY_COUNT) as u32
             }
-            _ if locked_count >= member_count => return Ok(false),
-            _ => self.get_pool_interval() * live_count.min(member_count) as u32,
+            // All workers share the copies, so that none falls behind with the hot ranges that it holds.
+            _ => self.get_pool_interval() * live_count.min(locked_count + unlocked.len()) as u32,
         };
         self.run_transfer(index, lock_word, interval).await
     }
