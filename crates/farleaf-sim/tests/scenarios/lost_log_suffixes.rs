@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::{Address, SeededBug};
+use farleaf_fabric::{Address, Purpose, SeededBug};
 use farleaf_membership::{add_server, observe};
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_get, create_put};
@@ -230,8 +230,12 @@ fn move_shards_with_interrupted_commits(seeded_bug: Option<SeededBug>) {
         // Commits that start together are also published together.
         cluster.run_for(SYNC_TIME / 100);
     }
-    let commit_count = cluster.get_statistics(writer).commits;
-    cluster.wait_until(|it| it.get_statistics(writer).commits > commit_count);
+    let count_commit_verbs = |it: &Cluster| {
+        it.network.get_fabric(writer).get_traffic_by_purpose()[&Purpose::Commit].verb_count
+    };
+    let verb_count = count_commit_verbs(&cluster);
+    cluster.wait_until(|it| count_commit_verbs(it) > verb_count);
+    cluster.run_for(SYNC_TIME / 2);
     cluster.kill_host(writer, Crash::Process);
     let (addresses, new) =
         (cluster.engine_options.memory_servers.clone(), cluster.network.add_server());
