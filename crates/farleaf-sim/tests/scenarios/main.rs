@@ -2,6 +2,7 @@
 
 mod allocation;
 mod avoidance;
+mod batches;
 mod blocked_reads;
 mod busy_leaves;
 mod checksums;

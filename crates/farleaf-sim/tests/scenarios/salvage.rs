@@ -1,6 +1,7 @@
 //! The recovery of pools that have lost all copies of some shards.
 
 mod allocations;
+mod batches;
 mod claimed_leaves;
 mod double_losses;
 mod former_members;

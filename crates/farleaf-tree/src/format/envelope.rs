@@ -80,18 +80,29 @@ impl<'a> Envelope<'a> {
 
     /// Returns `None` if `bytes` is malformed.
     pub(crate) fn decode(mut bytes: &'a [u8]) -> Option<Self> {
-        let bytes = &mut bytes;
+        let head = Self::take_head(&mut bytes)?;
+        let (effect, previous) = (take_effect(&mut bytes)?, take_effect(&mut bytes)?.get_value());
+        bytes.is_empty().then_some(Self { effect, previous, ..head })
+    }
+
+    /// Returns the anchor of the intent that begins with `bytes`, which may be only its first chunk.
+    pub(crate) fn find_anchor(mut bytes: &'a [u8]) -> Option<&'a [u8]> {
+        Self::take_head(&mut bytes)?.get_anchor()
+    }
+
+    /// Removes the fields before the values from `bytes`.
+    fn take_head(bytes: &mut &'a [u8]) -> Option<Self> {
         let word = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
         let kinds = [EnvelopeKind::Pending, EnvelopeKind::Committed, EnvelopeKind::Intent];
         let envelope = Self {
             kind: *kinds.get((word ^ INLINE_ENVELOPE_FLAGS) as usize)?,
             id: take_batch_id(bytes)?,
             keys: take_string(bytes)?,
-            effect: take_effect(bytes)?,
-            previous: take_effect(bytes)?.get_value(),
+            effect: Effect::None,
+            previous: None,
         };
         let lacks_anchor = envelope.kind == EnvelopeKind::Intent && envelope.get_anchor().is_none();
-        (bytes.is_empty() && !lacks_anchor).then_some(envelope)
+        (!lacks_anchor).then_some(envelope)
     }
 
     pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {

@@ -14,6 +14,7 @@
 
 mod export;
 mod inner_levels;
+mod intents;
 mod rebuild;
 mod selection;
 mod survey;

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::export::split_batches;
+use super::intents::Intents;
 use super::read_loss_record;
 use super::selection::{Leaf, Selection, find_gap, select_leaves, sort_leaves};
 use super::tables::Tables;
@@ -32,6 +33,7 @@ struct GroupNodes {
     /// The leaves that some inner node or frozen leaf points to. Only a linked leaf is ever frozen.
     posted_leaves: Vec<Pointer>,
     overflow_nodes: Vec<Pointer>,
+    intents: Intents,
 }
 
 /// The same for all groups.
@@ -39,6 +41,7 @@ struct ValidNodes {
     leaves: FxHashMap<Pointer, Leaf>,
     posted_leaves: FxHashSet<Pointer>,
     overflow_nodes: FxHashSet<Pointer>,
+    intents: Intents,
 }
 
 /// The contents of the surviving shards. They are collected inside a lease, so in B-trees: the resize
@@ -118,7 +121,8 @@ impl GroupNodes {
         if entry.state == NodeState::Free {
             return;
         }
-        if overflow::decode_node(checksum_key, pointer, image).is_some() {
+        if let Some((key, chunk)) = overflow::decode_node(checksum_key, pointer, image) {
+            self.intents.add_chunk(pointer, key, chunk);
             self.overflow_nodes.push(pointer);
             return;
         }
@@ -130,6 +134,7 @@ impl GroupNodes {
             let children = indexes.filter(|_| node.level == 1).map(|index| node.get_child(index));
             return self.posted_leaves.extend(children.map(|child| child.pointer));
         }
+        self.intents.add_leaf(pointer, &node.entries);
         let decode_reference = |index| {
             let pointers = overflow::decode_reference(node.entries.get_value(index)).1;
             (Bytes::from_slice(node.entries.get_key(index)), pointers.collect())
@@ -156,11 +161,13 @@ impl ValidNodes {
             leaves: FxHashMap::with_capacity_and_hasher(leaf_count, Default::default()),
             posted_leaves: FxHashSet::default(),
             overflow_nodes: FxHashSet::default(),
+            intents: Intents::default(),
         };
         for group in groups.into_values() {
             nodes.leaves.extend(group.leaves.into_iter().map(|leaf| (leaf.child.pointer, leaf)));
             nodes.posted_leaves.extend(group.posted_leaves);
             nodes.overflow_nodes.extend(group.overflow_nodes);
+            nodes.intents.append(group.intents);
         }
         nodes
     }
@@ -169,7 +176,7 @@ impl ValidNodes {
 impl PoolContents {
     /// Decides which nodes stay, and which ranges are lost.
     pub(super) fn select_nodes(self, fabric: &Fabric) -> Result<Survey, RecoveryError> {
-        let ValidNodes { leaves, posted_leaves, overflow_nodes } =
+        let ValidNodes { leaves, posted_leaves, overflow_nodes, intents } =
             ValidNodes::from_groups(self.groups);
         let Selection { current: mut leaves, uncontested, discarded } =
             select_leaves(leaves, &posted_leaves, &self.unrevoked_leases, |it| fabric.has_bug(it));
@@ -201,6 +208,10 @@ impl PoolContents {
             });
             entry_count += u64::from(leaf.entry_count) - leaf.references.len() as u64;
         }
+        let lost_ranges = LostRanges::from_spans(lost_spans);
+        let mut lost_spans = intents.list_lost_spans(&kept, &lost_ranges);
+        lost_spans.iter().for_each(|_| fabric.count_event("intent_without_anchor_listed"));
+        lost_spans.extend_from_slice(lost_ranges.get_spans());
         let unlinked = tables.list_allocated().filter(|it| !kept.contains(it)).collect();
         uncontested_pointers.iter().for_each(|pointer| _ = kept.remove(pointer));
         kept.into_iter().for_each(|pointer| tables.mark_linked(pointer));

@@ -1,0 +1,252 @@
+//! Atomic batches and counters: their owner fails at each step, they contend, and they reach their limits.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::time::Duration;
+
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
+use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent};
+use farleaf_tree::{
+    BatchOutcome, Bytes, Error, KeyRange, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES,
+    MAX_VALUE_BYTES, Request, Response, Write, WriteBatch,
+};
+use fastrand::Rng;
+
+use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
+
+/// The entries of the batch of a [`Stage`], which are in different leaves.
+const INDEXES: [u64; 3] = [5, 20, 35];
+
+fn run_batch(
+    cluster: &mut Cluster,
+    worker: HostId,
+    batch: &WriteBatch,
+) -> Result<BatchOutcome, Error> {
+    cluster.execute(worker, Request::Batch(batch.clone())).map(|response| match response {
+        Response::Batch(outcome) => outcome,
+        _ => panic!("{response:?} answers a batch"),
+    })
+}
+
+/// A pool in which `owner` has just started a batch that overwrites one key, deletes one and inserts one.
+struct Stage {
+    cluster: Cluster,
+    owner: HostId,
+    other: HostId,
+    value: Vec<u8>,
+}
+
+impl Stage {
+    fn start(value_bytes: usize) -> Self {
+        let mut cluster = Cluster::new(1, create_options(Some(8), 4));
+        let [owner, other] = [(); 2].map(|()| cluster.connect_worker());
+        let ([first, second, third], value) = (INDEXES.map(create_key), vec![2; value_bytes]);
+        load_entries(&mut cluster, other, 0..INDEXES[2]);
+        let puts = [&first, &second].map(|key| create_put(key, &vec![1; value_bytes]));
+        execute_all(&mut cluster, other, puts);
+        cluster.run_for(Duration::from_millis(100));
+        let mut batch = WriteBatch::new();
+        batch.update(first, &value).delete(second).insert(third, &value);
+        cluster.submit(owner, Request::Batch(batch));
+        Self { cluster, owner, other, value }
+    }
+
+    /// Returns the number of verbs that the owner needs for its batch.
+    fn count_verbs(value_bytes: usize) -> u64 {
+        let Self { mut cluster, owner, .. } = Self::start(value_bytes);
+        let initial_count = cluster.network.get_executed_verb_count(owner);
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        cluster.run_for(Duration::from_millis(10));
+        assert_eq!(cluster.check_pool().batch_keys, 0);
+        cluster.network.get_executed_verb_count(owner) - initial_count
+    }
+
+    /// Requires that the other worker can write every key within 2 s, and finds all of the batch or none.
+    /// Returns whether it has committed.
+    fn overwrite_keys(&mut self) -> bool {
+        let (started_at, cluster) = (self.cluster.network.get_time(), &mut self.cluster);
+        let writes = INDEXES.into_iter().rev().map(|index| {
+            let write = Write::for_delete(create_key(index));
+            Request::Write(Write { return_previous: true, ..write })
+        });
+        let previous =
+            execute_all(cluster, self.other, writes).into_iter().map(|it| match it.result {
+                Ok(Response::Written { previous, .. }) => previous.map(Bytes::into_vec),
+                result => panic!("{result:?} answers a write"),
+            });
+        let (new, old) = (Some(self.value.clone()), Some(vec![1; self.value.len()]));
+        let (previous, duration) =
+            (Vec::from_iter(previous), cluster.network.get_time() - started_at);
+        assert!(duration < LOCK_RECOVERY_TIME, "the writes took {duration:?}");
+        let has_committed = previous == [new.clone(), None, new];
+        assert!(
+            has_committed || previous == [None, old.clone(), old],
+            "a part of the batch is applied"
+        );
+        has_committed
+    }
+}
+
+/// Calls `run_fault` after every `step`-th verb of the batch, and requires both outcomes.
+fn run_at_each_verb(value_bytes: usize, step: usize, run_fault: impl Fn(&mut Stage) -> bool) {
+    let run_stage = |verb_count| {
+        let mut stage = Stage::start(value_bytes);
+        stage.cluster.run_verbs(stage.owner, verb_count);
+        let has_committed = run_fault(&mut stage);
+        stage.cluster.finish();
+        has_committed
+    };
+    let verb_counts = (0..=Stage::count_verbs(value_bytes)).step_by(step);
+    assert_eq!(BTreeSet::from_iter(verb_counts.map(run_stage)).len(), 2);
+}
+
+#[test]
+fn the_batch_of_a_crashed_worker_is_whole_or_absent_and_blocks_no_write_for_2_s() {
+    for (value_bytes, step) in [(16, 1), (5000, 3)] {
+        run_at_each_verb(value_bytes, step, |stage| {
+            stage.cluster.kill_host(stage.owner, Crash::Machine);
+            stage.overwrite_keys()
+        });
+    }
+}
+
+#[test]
+fn the_batch_of_a_paused_worker_is_whole_or_absent_and_blocks_no_write_for_2_s() {
+    run_at_each_verb(16, 1, |stage| {
+        stage.cluster.network.set_host_paused(stage.owner, true);
+        let has_committed = stage.overwrite_keys();
+        stage.cluster.network.set_host_paused(stage.owner, false);
+        has_committed
+    });
+}
+
+#[test]
+fn readers_neither_wait_for_the_batch_of_a_paused_worker_nor_see_a_part_of_it() {
+    run_at_each_verb(16, 1, |Stage { cluster, owner, other, .. }| {
+        cluster.network.set_host_paused(*owner, true);
+        // The verbs in flight still run.
+        cluster.run_for(Duration::from_millis(10));
+        let started_at = cluster.network.get_time();
+        let range = KeyRange { start: Bound::Included(create_key(INDEXES[2] - 1)), ..ALL_KEYS };
+        let scan = cluster.execute(*other, Request::Scan { range, reverse: true, limit: 1 });
+        let has_committed = get_value(cluster, *other, &create_key(INDEXES[1])).is_none();
+        let Ok(Response::Page { entries, .. }) = scan else { panic!("{scan:?} answers a scan") };
+        assert_eq!(entries.get_key(0), &create_key(INDEXES[2] - u64::from(!has_committed))[..]);
+        assert!(cluster.network.get_time() - started_at < Duration::from_millis(50));
+        cluster.network.set_host_paused(*owner, false);
+        has_committed
+    });
+}
+
+#[test]
+fn a_write_aborts_the_batch_of_a_slow_worker_that_keeps_its_lease() {
+    let mut event = RequiredEvent::new("overdue_batch_aborted");
+    let mut stage = Stage::start(16);
+    let lease = stage.cluster.get_lease(stage.owner);
+    stage.cluster.network.set_host_delay(stage.owner, Duration::from_millis(240));
+    while stage.cluster.check_pool().batch_keys == 0 {
+        stage.cluster.run_for(Duration::from_millis(20));
+    }
+    assert!(!stage.overwrite_keys());
+    assert_eq!(stage.cluster.get_lease(stage.owner), lease);
+    event.observe_network(&stage.cluster.network);
+    stage.cluster.network.set_host_delay(stage.owner, Duration::ZERO);
+    stage.cluster.finish();
+}
+
+#[test]
+fn overlapping_batches_of_many_workers_all_commit() {
+    let mut event = RequiredEvent::new("deadlocked_batch_aborted");
+    let (mut cluster, mut random) =
+        (Cluster::new(1, create_options(Some(4), 4)), Rng::with_seed(1));
+    let (workers, mut expected, mut tags) = (cluster.connect_workers(4), [0; 16], Vec::new());
+    for &worker in workers.iter().cycle().take(60) {
+        let mut batch = WriteBatch::new();
+        for index in random.choose_multiple(0..expected.len(), 4) {
+            batch.increment(create_key(index as u64), 1);
+            expected[index] += 1;
+        }
+        tags.push(cluster.submit(worker, Request::Batch(batch)));
+    }
+    tags.into_iter().for_each(|tag| _ = cluster.wait_for_completion(tag).result.unwrap());
+    for (index, count) in (0..).zip(expected) {
+        let value = get_value(&mut cluster, workers[0], &create_key(index));
+        assert_eq!(value.as_deref(), Some(count.to_string().as_bytes()));
+    }
+    event.observe_network(&cluster.network);
+    cluster.finish();
+}
+
+#[test]
+fn a_batch_commits_on_a_counter_that_other_workers_increment_all_the_time() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let (workers, mut increment_count) = (cluster.connect_workers(4), 0);
+    let increment = Request::Write(Write::for_increment(Bytes::from_slice(b"count"), 1));
+    let mut batch = WriteBatch::new();
+    batch.put("a", "event").increment("count", 1);
+    let mut tag = None;
+    while tag.is_none_or(|tag| cluster.is_pending(tag)) {
+        workers[1..].iter().for_each(|&worker| _ = cluster.submit(worker, increment.clone()));
+        increment_count += 3;
+        if increment_count == 3000 {
+            tag = Some(cluster.submit(workers[0], Request::Batch(batch.clone())));
+        }
+        cluster.run_for(Duration::from_micros(20));
+    }
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    assert!(cluster.take_completions().all(|completion| completion.result.is_ok()));
+    assert_eq!(cluster.execute(workers[0], increment), Ok(Response::Counter(increment_count + 2)));
+    cluster.finish();
+}
+
+#[test]
+fn a_batch_may_reach_each_limit_and_exceed_none() {
+    let mut cluster = Cluster::new(1, create_options(None, 32));
+    let worker = cluster.connect_worker();
+    let long_key_count = MAX_BATCH_KEY_BYTES / MAX_KEY_BYTES;
+    for (key_count, key_bytes, value_bytes) in [
+        (MAX_BATCH_OPERATIONS, MAX_BATCH_KEY_BYTES / MAX_BATCH_OPERATIONS, 1),
+        (long_key_count, MAX_KEY_BYTES, 1000),
+        (3, MAX_KEY_BYTES, MAX_VALUE_BYTES),
+    ] {
+        let mut batch = WriteBatch::new();
+        // The second round has previous values of the same size.
+        for round in 0..2 {
+            batch = WriteBatch::new();
+            for index in 0..key_count {
+                let value_bytes = if index == 0 { MAX_VALUE_BYTES } else { value_bytes };
+                batch.put(format!("{index:0key_bytes$}"), vec![round; value_bytes]);
+            }
+            assert!(run_batch(&mut cluster, worker, &batch).unwrap().applied);
+        }
+        let result = run_batch(&mut cluster, worker, batch.get("k"));
+        assert_eq!(matches!(result, Err(Error::BatchTooLarge { .. })), key_count > 3);
+    }
+    assert_eq!(run_batch(&mut cluster, worker, &WriteBatch::new()).unwrap().results, []);
+    assert_eq!(cluster.finish().entries, (MAX_BATCH_OPERATIONS + long_key_count) as u64);
+}
+
+#[test]
+fn a_full_pool_refuses_a_whole_batch_and_leaves_its_keys_writable() {
+    let mut cluster = Cluster::new(1, create_options(None, 3));
+    let worker = cluster.connect_worker();
+    let keys = cluster.fill_pool(worker);
+    let mut batch = WriteBatch::new();
+    batch.put("a", "small").put("b", [1; 9000]);
+    assert_eq!(run_batch(&mut cluster, worker, &batch), Err(Error::PoolFull));
+    execute_all(&mut cluster, worker, [b"a", b"b"].map(|key| create_delete(key)));
+    execute_all(&mut cluster, worker, keys[..2].iter().map(|key| create_delete(key)));
+    cluster.run_for(Duration::from_secs(1));
+    assert!(run_batch(&mut cluster, worker, &batch).unwrap().applied);
+    assert_eq!(cluster.finish().batch_keys, 0);
+}
+
+#[test]
+fn a_worker_that_closes_right_after_its_batch_settles_it_first() {
+    let Stage { mut cluster, owner, .. } = Stage::start(16);
+    cluster.close_worker(owner);
+    cluster.wait_for_exit(&[owner]);
+    assert!(cluster.take_completions().all(|completion| completion.result.is_ok()));
+    assert_eq!(cluster.check_pool().batch_keys, 0);
+    cluster.finish();
+}
