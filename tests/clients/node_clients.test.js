@@ -64,10 +64,17 @@ for (const [name, connect] of Object.entries(connectors)) {
     }
   });
 
+  test(`${name} runs a transaction`, async (context) => {
+    const { client } = await connect(context);
+    await client.multi().set(`${name}:event`, "arrived").incr(`${name}:count`).exec();
+    assert.equal(await client.get(`${name}:event`), "arrived");
+    assert.equal(await client.get(`${name}:count`), "1");
+  });
+
   test(`${name} reports refusals and applies nothing`, async (context) => {
     const { client } = await connect(context);
     await assert.rejects(client.set("k".repeat(257), "value"), /the limit is 256/);
-    await assert.rejects(client.multi().set("refused", "value").exec(), /MULTI/);
+    await assert.rejects(client.multi().set("refused", "value").get("k".repeat(257)).exec());
     assert.equal(await client.get("refused"), null);
   });
 }

@@ -1,7 +1,7 @@
 <?php
 // Runs a transaction of the kind $argv[2] with the library $argv[1], and then reads the keys a and b.
-// It prints one line for each step.
-[, $library, $kind] = $argv;
+// The transaction writes the key $argv[3] first. It prints one line for each step.
+[, $library, $kind, $first_key] = $argv;
 [$port, $password] = [(int) getenv('FARLEAF_PORT'), getenv('FARLEAF_PASSWORD') ?: null];
 if ($library == 'predis') {
     require 'Predis/Autoloader.php';
@@ -22,8 +22,8 @@ function print_result(callable $run_step): void
     }
 }
 
-$queue_writes = function ($target) {
-    array_map(fn ($key) => $target->set($key, 'new'), ['a', 'b', 'c']);
+$queue_writes = function ($target) use ($first_key) {
+    array_map(fn ($key) => $target->set($key, 'new'), [$first_key, 'a', 'b']);
     return $target;
 };
 print_result(fn () => match ("$library $kind") {

@@ -68,7 +68,7 @@ def test_redis_benchmark(cluster: Cluster) -> None:
 
 def test_node_clients(cluster: Cluster) -> None:
     script = Path(__file__).with_name("node_clients.test.js")
-    assert "# pass 8\n" in cluster.run_program("node", "--test", "--test-reporter=tap", script)
+    assert "# pass 10\n" in cluster.run_program("node", "--test", "--test-reporter=tap", script)
 
 
 @pytest.mark.parametrize("kind", ["transaction", "pipeline"])
@@ -77,11 +77,14 @@ def test_php_clients_after_a_refused_transaction(cluster: Cluster, library: str,
     client, script = cluster.connect_client(), Path(__file__).with_name("php_clients.php")
     client.set("a", "first")
     client.set("b", "second")
-    outcome, *results = cluster.run_program("php", script, library, kind).splitlines()
+    outcome, *results = cluster.run_program("php", script, library, kind, "k" * 257).splitlines()
     assert outcome == "exception"
     expected = ['"first"', '"second"'] * 3
     # Predis has left replies to the pipeline unread, and its connection is closed.
     error_count = 3 if (library, kind) == ("predis", "pipeline") else 0
     for index, (result, value) in enumerate(zip(results, expected, strict=True)):
         assert result == value or (result == "exception" and index < error_count), results
-    assert client.mget("a", "b", "c") == [b"first", b"second", None]
+    assert client.mget("a", "b") == [b"first", b"second"]
+    outcome, *results = cluster.run_program("php", script, library, kind, "c").splitlines()
+    assert outcome != "exception"
+    assert results == ['"new"'] * 6

@@ -37,10 +37,24 @@ def test_pipeline_and_paging(client: redis.Redis) -> None:
     assert scanned_keys == keys
 
 
+def test_counters_and_transactions(client: redis.Redis) -> None:
+    assert client.incr("count") == 1
+    assert client.mset({"a": 1, "b": 2})
+    assert not client.msetnx({"b": 3, "c": 4})
+    transaction = client.pipeline()
+    transaction.decrby("a", 5)
+    transaction.incrby("b", 5)
+    transaction.mget("a", "b", "c")
+    assert transaction.execute() == [-4, 7, [b"-4", b"7", None]]
+    with pytest.raises(redis.ResponseError, match="WATCH"):
+        client.pipeline().watch("a")
+
+
 def test_refusals_apply_nothing(client: redis.Redis) -> None:
     transaction = client.pipeline()
     transaction.set("key", "value")
-    with pytest.raises(redis.ResponseError, match="MULTI"):
+    transaction.set("other", "value", ex=10)
+    with pytest.raises(redis.ResponseError, match="'EX'"):
         transaction.execute()
     with pytest.raises(redis.ResponseError, match="'EX'"):
         client.set("key", "value", ex=10)

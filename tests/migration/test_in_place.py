@@ -133,6 +133,11 @@ def test_a_data_directory_opens_before_and_after_the_upgrade(
             found = scan_entries(pool, EXECUTABLE)
             expected |= {key: key for key, _ in found if key.startswith(BUSY_PREFIX)}
             assert_entries_equal(pool, EXECUTABLE, expected)
+            client = server.connect_client()
+            with pytest.raises(redis.ResponseError, match="farleaf upgrade"):
+                client.incr("count")
+            with pytest.raises(redis.ResponseError, match="farleaf upgrade"):
+                client.mset({"count": 7, "other": 7})
             for level in (3, 4):
                 new_entries = {b"level %d:%d" % (level, index): b"new" for index in range(2_000)}
                 write_entries(server, new_entries)
@@ -140,6 +145,8 @@ def test_a_data_directory_opens_before_and_after_the_upgrade(
                 assert "level 4" in pool.run_program(EXECUTABLE, "upgrade")
                 assert_entries_equal(pool, EXECUTABLE, expected)
                 assert_lookups_equal(server, expected)
+            assert client.msetnx({"count": 7, "other": 7})
+            expected |= {b"count": b"7", b"other": b"7"}
 
             def has_all_copies() -> bool:
                 status = get_status(pool, EXECUTABLE)

@@ -10,6 +10,12 @@ pub(crate) enum Command {
     Get,
     Set,
     SetAbsent,
+    /// `INCR` or `INCRBY`, or their negations.
+    Increment {
+        is_negated: bool,
+    },
+    MultiSet,
+    MultiSetAbsent,
     Range,
     DeleteRange,
     Keys(KeysCommand),
@@ -40,6 +46,8 @@ pub(crate) enum LocalCommand {
     Multi,
     Exec,
     Discard,
+    Watch,
+    Unwatch,
 }
 
 pub(crate) struct Specification {
@@ -50,7 +58,7 @@ pub(crate) struct Specification {
 }
 
 /// The frequent commands come first.
-pub(crate) const SPECIFICATIONS: [Specification; 22] = {
+pub(crate) const SPECIFICATIONS: [Specification; 30] = {
     const fn specify(name: &'static str, command: Command, arity: i64) -> Specification {
         Specification { name, command, arity }
     }
@@ -61,6 +69,14 @@ pub(crate) const SPECIFICATIONS: [Specification; 22] = {
         specify("del", Command::Keys(KeysCommand::Delete), -2),
         specify("mget", Command::Keys(KeysCommand::MultiGet), -2),
         specify("exists", Command::Keys(KeysCommand::Exists), -2),
+        specify("incr", Command::Increment { is_negated: false }, 2),
+        specify("incrby", Command::Increment { is_negated: false }, 3),
+        specify("decr", Command::Increment { is_negated: true }, 2),
+        specify("decrby", Command::Increment { is_negated: true }, 3),
+        specify("multi", Command::Local(LocalCommand::Multi), 1),
+        specify("exec", Command::Local(LocalCommand::Exec), 1),
+        specify("mset", Command::MultiSet, -3),
+        specify("msetnx", Command::MultiSetAbsent, -3),
         specify("delrange", Command::DeleteRange, 3),
         specify("setnx", Command::SetAbsent, 3),
         specify("unlink", Command::Keys(KeysCommand::Delete), -2),
@@ -74,9 +90,9 @@ pub(crate) const SPECIFICATIONS: [Specification; 22] = {
         specify("config", Command::Local(LocalCommand::Config), -2),
         specify("select", Command::Local(LocalCommand::Select), 2),
         specify("quit", Command::Local(LocalCommand::Quit), -1),
-        specify("multi", Command::Local(LocalCommand::Multi), -1),
-        specify("exec", Command::Local(LocalCommand::Exec), -1),
-        specify("discard", Command::Local(LocalCommand::Discard), -1),
+        specify("discard", Command::Local(LocalCommand::Discard), 1),
+        specify("watch", Command::Local(LocalCommand::Watch), -2),
+        specify("unwatch", Command::Local(LocalCommand::Unwatch), 1),
     ]
 };
 
@@ -95,17 +111,25 @@ pub(crate) enum Refusal {
     Invalid(&'static str),
     #[error("ERR {0}")]
     TooLarge(farleaf::Error),
+    #[error("ERR Farleaf does not support '{0}' in a transaction")]
+    NotInTransaction(Quoted),
+    /// A command has waited for too long to be queued.
+    #[error("TRYAGAIN {0}")]
+    Expired(farleaf::Error),
     /// For the code `ERR`, phpredis raises no exception and returns what it returns for an absent key.
-    #[error(
-        "EXECABORT Farleaf does not support MULTI, and runs no command from MULTI to EXEC or \
-         DISCARD; use a pipeline without a transaction"
-    )]
-    Transaction,
-    #[error("EXECABORT Transaction discarded because Farleaf does not support MULTI")]
+    #[error("EXECABORT Transaction discarded because of: {0}")]
+    AbortingCommand(Box<Self>),
+    #[error("EXECABORT Transaction discarded because of previous errors.")]
     AbortedTransaction,
     /// phpredis sends `DISCARD` from its destructor, where an exception would be fatal.
-    #[error("ERR Farleaf does not support MULTI, and closes the connection")]
+    #[error("ERR DISCARD follows several refused commands, so Farleaf closes the connection")]
     DiscardedTransaction,
+    #[error(
+        "ERR Farleaf does not support WATCH, since keys have no versions: use SET with IFEQ, or MSETNX"
+    )]
+    Watch,
+    #[error("EXECABORT Transaction discarded because Farleaf does not support WATCH")]
+    WatchedTransaction,
     #[error("ERR Farleaf does not support CLIENT REPLY, and closes the connection")]
     ReplySuppression,
     #[error("NOAUTH Authentication required.")]

@@ -138,10 +138,11 @@ impl Connection {
         self.is_backlogged
     }
 
-    /// Returns for how long the client has neither read its replies nor continued its request.
+    /// Returns for how long the client has neither read its replies nor continued its request or transaction.
     pub(crate) fn get_stall_duration(&self, now: Instant) -> Duration {
         let awaits_client = self.socket.get_unsent_length() > 0
-            || (!self.is_backlogged && !self.socket.get_input().is_empty());
+            || (!self.is_backlogged
+                && (!self.socket.get_input().is_empty() || self.pipeline.has_queued_commands()));
         if awaits_client { now - self.progressed_at } else { Duration::ZERO }
     }
 

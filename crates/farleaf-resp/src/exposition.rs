@@ -16,11 +16,12 @@ use crate::metrics::{Histogram, OperationCounters, Snapshot};
 use crate::scheduler::OperationKind;
 use crate::worker_metrics::{LINK_COUNTERS, WORKER_AVERAGES, WORKER_COUNTS, WORKER_TIMES};
 
-const OPERATION_LABELS: [(OperationKind, &str); 4] = [
+const OPERATION_LABELS: [(OperationKind, &str); 5] = [
     (OperationKind::Get, "get"),
     (OperationKind::Write, "write"),
     (OperationKind::Scan, "scan"),
     (OperationKind::DeleteRange, "delete_range"),
+    (OperationKind::Batch, "batch"),
 ];
 const ERROR_CODES: [&str; 5] = ["TRYAGAIN", "UNKNOWN", "OOM", "LOST", "ERR"];
 const MEMBER_STATE_LABELS: [(MemberState, &str); 6] = [

@@ -82,7 +82,8 @@ fn write_specification(specification: &Specification, encoder: &mut Encoder<'_>)
     // The positions are those of the first key and the last key, and the step between keys.
     let (flag, key_positions) = match specification.command {
         Command::Get => ("readonly", [1, 1, 1]),
-        Command::Set | Command::SetAbsent => ("write", [1, 1, 1]),
+        Command::Set | Command::SetAbsent | Command::Increment { .. } => ("write", [1, 1, 1]),
+        Command::MultiSet | Command::MultiSetAbsent => ("write", [1, -1, 2]),
         Command::Range => ("readonly", [0, 0, 0]),
         Command::DeleteRange => ("write", [0, 0, 0]),
         Command::Keys(KeysCommand::Delete) => ("write", [1, -1, 1]),

@@ -34,11 +34,13 @@ mod parser;
 mod pipeline;
 mod range_deadlines;
 mod replies;
+mod reply_format;
 mod requests;
 mod reservation;
 mod scheduler;
 mod server;
 mod session;
+mod transaction;
 mod worker_metrics;
 
 pub use server::{PASSWORD_VARIABLE, Server, ServerOptions, StartError};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf::{Completion, Metrics};
 
-use crate::replies::get_error_code;
+use crate::reply_format::get_error_code;
 use crate::scheduler::OperationKind;
 
 const BUCKET_COUNT: usize = 25;
@@ -43,7 +43,7 @@ pub(crate) struct OperationCounters {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Counters {
     /// Indexed by [`OperationKind`].
-    pub(crate) operations: [OperationCounters; 4],
+    pub(crate) operations: [OperationCounters; 5],
     pub(crate) eviction_count: u64,
     pub(crate) accepted_count: u64,
     pub(crate) command_count: u64,

@@ -10,16 +10,16 @@ use crate::deadline::ReadTimer;
 use crate::encoder::Encoder;
 use crate::large_reads::{MIN_LARGE_READ_BYTES, get_sample_key_count};
 use crate::parser::Parser;
-use crate::replies::{Replies, Source};
-use crate::requests::{
-    check_key, create_key_request, parse_get, parse_range, parse_scan, parse_set, parse_set_absent,
-};
+use crate::replies::Replies;
+use crate::reply_format::Source;
+use crate::requests::{check_key, create_key_request, parse_range, parse_scan, parse_single_key};
 use crate::reservation::{SizeEstimate, measure_result, truncate_page};
 use crate::scheduler::{OperationResult, Scheduler, Sequence, Submission, Submitter};
 use crate::server::Shared;
 use crate::session::Session;
+use crate::transaction::Transaction;
 
-/// A range operation counts as this many point operations, since its result can be far larger.
+/// A range operation or a batch counts as this many point operations, since its result can be far larger.
 const RANGE_WEIGHT: usize = 32;
 /// No command starts while the pending ones have reserved this much memory.
 const MAX_OPERATION_BYTES: usize = 64 << 20;
@@ -207,6 +207,12 @@ impl Pipeline {
             + self.scheduler.get_capacity_bytes()
             + self.replies.get_capacity_bytes()
             + self.parser.get_capacity_bytes()
+            + self.session.get_queued_bytes()
+    }
+
+    /// Returns whether commands have been queued for an `EXEC`.
+    pub(crate) fn has_queued_commands(&self) -> bool {
+        self.session.get_queued_bytes() > 0
     }
 
     #[inline]
@@ -311,6 +317,7 @@ impl Pipeline {
                         refusal,
                         Refusal::ReplySuppression | Refusal::DiscardedTransaction
                     );
+                    let refusal = self.session.record_refusal(refusal);
                     self.push_error(refusal, turn.buffer);
                     room.take_bytes(turn.buffer.len());
                 }
@@ -404,8 +411,17 @@ impl Pipeline {
         if arguments.len() == 0 {
             return Ok(true);
         }
-        let (mut request, source) = match self.session.admit_command(arguments)? {
-            Command::Local(command) => {
+        let command = self.session.admit_command(arguments)?;
+        let is_exec =
+            command == Command::Local(LocalCommand::Exec) && self.session.is_in_transaction();
+        let is_queued = self.session.is_in_transaction()
+            && !matches!(
+                command,
+                Command::Local(LocalCommand::Exec | LocalCommand::Discard | LocalCommand::Quit)
+            );
+        let (mut request, source) = match command {
+            _ if is_queued => return self.queue_command(command, input, room, turn),
+            Command::Local(command) if !is_exec => {
                 turn.buffer.clear();
                 self.session.run_command(command, arguments, turn.shared, turn.buffer)?;
                 self.replies.push_literal(turn.buffer);
@@ -413,27 +429,12 @@ impl Pipeline {
                 self.is_closed |= command == LocalCommand::Quit;
                 return Ok(true);
             }
-            command if !self.has_window(command, turn.grant, room) => return Ok(false),
+            _ if !self.has_window(command, turn.grant, room) => return Ok(false),
             _ if self.get_pending_count() >= turn.command_limit && !self.has_expired_input() => {
                 return Ok(false);
             }
-            Command::Get => (parse_get(arguments)?, Source::Operation),
-            Command::Set => {
-                let write = parse_set(arguments)?;
-                let source =
-                    if write.return_previous { Source::PreviousValue } else { Source::Operation };
-                (Request::Write(write), source)
-            }
-            Command::SetAbsent => (Request::Write(parse_set_absent(arguments)?), Source::Applied),
-            Command::Range | Command::DeleteRange
-                if self.scheduler.get_range_count()
-                    >= (turn.grant.window / RANGE_WEIGHT).max(2) =>
-            {
-                return Ok(false);
-            }
-            Command::Range => (parse_scan(arguments)?, Source::Operation),
-            Command::DeleteRange => {
-                (Request::DeleteRange(parse_range(arguments)?), Source::Operation)
+            Command::Get | Command::Set | Command::SetAbsent | Command::Increment { .. } => {
+                parse_single_key(command, arguments)?
             }
             Command::Keys(command) => {
                 // A refused command changes nothing, so every key is checked before one runs.
@@ -442,6 +443,22 @@ impl Pipeline {
                     .push_source(Source::Keys(command, arguments.len() - 1), self.session.protocol);
                 self.remaining_keys = Some((command, 1));
                 return Ok(true);
+            }
+            _ if self.scheduler.get_range_count() >= (turn.grant.window / RANGE_WEIGHT).max(2) => {
+                return Ok(false);
+            }
+            Command::Range => (parse_scan(arguments)?, Source::Operation),
+            Command::DeleteRange => {
+                (Request::DeleteRange(parse_range(arguments)?), Source::Operation)
+            }
+            Command::MultiSet | Command::MultiSetAbsent => {
+                let mut transaction = Transaction::default();
+                transaction.add_command(command, arguments)?;
+                self.start_batch(transaction, false)
+            }
+            Command::Local(_) => {
+                let transaction = self.session.take_transaction()?;
+                self.start_batch(*transaction, true)
             }
         };
         let mut reserved_bytes = self.estimate.get_reservation(&request);
@@ -460,14 +477,41 @@ impl Pipeline {
         Ok(true)
     }
 
+    fn start_batch(&mut self, transaction: Transaction, is_array: bool) -> (Request, Source) {
+        let (request, reply) = transaction.finish(is_array);
+        self.replies.push_batch_reply(reply);
+        (request, Source::Batch)
+    }
+
+    /// As [`Pipeline::start_operation`], for a command between `MULTI` and `EXEC`. It takes memory like an operation.
+    fn queue_command(
+        &mut self,
+        command: Command,
+        input: &[u8],
+        room: &mut Room,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
+    ) -> Result<bool, Refusal> {
+        if self.has_expired_input() {
+            return Err(Refusal::Expired(Error::NotApplied(self.expiry_cause)));
+        } else if turn.grant.window == 0 {
+            return Ok(false);
+        }
+        let (arguments, earlier_bytes) =
+            (self.parser.get_arguments(input), self.session.get_queued_bytes());
+        turn.buffer.clear();
+        self.session.queue_command(command, arguments, turn.shared, turn.buffer)?;
+        self.replies.push_literal(turn.buffer);
+        room.take_bytes(self.session.get_queued_bytes() - earlier_bytes);
+        Ok(true)
+    }
+
     /// Returns whether `grant` allows a further operation of `command`, or that fails without running.
     #[inline]
     fn has_window(&self, command: Command, grant: Grant, room: &mut Room) -> bool {
-        use Command::{DeleteRange, Keys, Set, SetAbsent};
         let lane = match command {
-            Set | SetAbsent => Some(Lane::Write),
-            DeleteRange | Keys(KeysCommand::Delete) => Some(Lane::Delete),
-            _ => None,
+            Command::DeleteRange | Command::Keys(KeysCommand::Delete) => Some(Lane::Delete),
+            Command::Get | Command::Range | Command::Keys(_) => None,
+            _ => Some(Lane::Write),
         };
         room.refused_lane = lane.filter(|&lane| !grant.is_admitted[lane as usize]);
         self.has_expired_input()

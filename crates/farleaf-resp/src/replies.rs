@@ -3,32 +3,17 @@
 use std::collections::VecDeque;
 use std::io::Read;
 
-use farleaf::{Entries, Error, Response};
+use farleaf::{Error, Response};
 use farleaf_socket::ByteQueue;
 
 use crate::commands::KeysCommand;
-use crate::cursor::encode_cursor;
 use crate::encoder::{Encoder, Protocol};
+use crate::reply_format::{BatchReply, Source, has_found_key, write_error, write_response};
 use crate::reservation::{OPERATION_BYTES, measure_result};
 use crate::scheduler::{OperationResult, Scheduler};
 
 /// Largest reply to `MGET`. It is held back until its last key, since an error replaces all of it.
 pub(crate) const MAX_MULTI_GET_BYTES: usize = 64 << 20;
-
-/// What a reply is made from.
-#[derive(Clone, Copy)]
-pub(crate) enum Source {
-    /// This many bytes that are already encoded.
-    Literal(usize),
-    /// The result of one operation.
-    Operation,
-    /// The previous value of one write.
-    PreviousValue,
-    /// Whether one write was applied, as an integer.
-    Applied,
-    /// The results of this many operations.
-    Keys(KeysCommand, usize),
-}
 
 /// The results so far of the oldest reply, if it has several keys.
 #[derive(Default)]
@@ -46,6 +31,8 @@ struct Aggregate {
 pub(crate) struct Replies {
     queue: VecDeque<(Source, Protocol)>,
     literals: VecDeque<u8>,
+    /// One for each `Source::Batch` in `queue`.
+    batch_replies: VecDeque<BatchReply>,
     aggregate: Aggregate,
     /// The rest of a reply to `MGET`, which is passed on in pieces so that it is never held twice.
     remainder: ByteQueue,
@@ -93,6 +80,7 @@ impl Replies {
     pub(crate) fn get_capacity_bytes(&self) -> usize {
         self.queue.capacity() * size_of::<(Source, Protocol)>()
             + self.literals.capacity()
+            + self.batch_replies.iter().map(BatchReply::get_used_bytes).sum::<usize>()
             + self.aggregate.encoded_values.get_capacity_bytes()
     }
 
@@ -108,6 +96,11 @@ impl Replies {
         if let Some((Source::Keys(_, count), _)) = self.queue.back_mut() {
             *count = key_count;
         }
+    }
+
+    /// Adds the plan for the next `Source::Batch`.
+    pub(crate) fn push_batch_reply(&mut self, reply: BatchReply) {
+        self.batch_replies.push_back(reply);
     }
 
     pub(crate) fn push_literal(&mut self, reply: &[u8]) {
@@ -147,6 +140,14 @@ impl Replies {
                     }
                     let aggregate = std::mem::take(&mut self.aggregate);
                     aggregate.start_reply(command, &mut encoder).map(|rest| self.remainder = rest)
+                }
+                Source::Batch => {
+                    let Some(result) = scheduler.pop_result() else { return };
+                    let reply = self.batch_replies.pop_front().expect("each batch has a plan");
+                    result.map(|response| match response {
+                        Response::Batch(outcome) => reply.write_outcome(&mut encoder, &outcome),
+                        _ => unreachable!("the response to Request::Batch is Response::Batch"),
+                    })
                 }
                 _ => match scheduler.pop_result() {
                     None => return,
@@ -193,11 +194,10 @@ impl Aggregate {
                     self.encoded_values = ByteQueue::default();
                 }
             }
-            Ok(Response::Value(value)) => self.found_count += i64::from(value.is_some()),
             Ok(response) => {
-                let existed = matches!(response, Response::Written { existed: true, .. });
-                self.found_count += i64::from(existed);
-                self.may_have_applied |= existed;
+                self.found_count += i64::from(has_found_key(&response));
+                self.may_have_applied |=
+                    matches!(response, Response::Written { existed: true, .. });
             }
             Err(error) => {
                 self.may_have_applied |= error.may_have_applied();
@@ -225,17 +225,6 @@ impl Aggregate {
     }
 }
 
-/// Returns the word that starts the reply for `error`.
-pub(crate) fn get_error_code(error: &Error) -> &'static str {
-    match error {
-        _ if error.may_have_applied() => "UNKNOWN",
-        Error::NotApplied(_) => "TRYAGAIN",
-        Error::PoolFull => "OOM",
-        Error::DataLost | Error::PoolLost => "LOST",
-        _ => "ERR",
-    }
-}
-
 /// go-redis resends a whole pipeline whose first reply is `TRYAGAIN`, which would run its other writes
 /// twice. So the first command gets `UNKNOWN` if it `precedes_writes` that may take effect.
 #[cold]
@@ -244,35 +233,8 @@ fn write_failure(encoder: &mut Encoder<'_>, error: &Error, precedes_writes: bool
         Error::NotApplied(cause) if precedes_writes => encoder.write_error(format_args!(
             "UNKNOWN this command was not applied, but later ones of its pipeline may be: {cause}"
         )),
-        _ => encoder.write_error(format_args!("{} {error}", get_error_code(error))),
+        _ => write_error(encoder, error),
     }
-}
-
-#[inline]
-fn write_response(encoder: &mut Encoder<'_>, response: &Response, source: Source) {
-    match response {
-        Response::Written { previous, .. } if matches!(source, Source::PreviousValue) => {
-            encoder.write_optional_bulk(previous.as_deref());
-        }
-        Response::Written { applied, .. } if matches!(source, Source::Applied) => {
-            encoder.write_integer((*applied).into());
-        }
-        Response::Value(value) => encoder.write_optional_bulk(value.as_deref()),
-        Response::Written { applied: true, .. } | Response::Loaded => encoder.write_status("OK"),
-        Response::Written { applied: false, .. } => encoder.write_optional_bulk(None),
-        Response::Page { entries, is_last } => write_page(encoder, entries, *is_last),
-        Response::Counter(sum) => encoder.write_integer(*sum),
-        Response::Batch(_) => unreachable!("no command runs a batch"),
-        Response::Deleted(count) => encoder.write_integer(count.cast_signed()),
-    }
-}
-
-fn write_page(encoder: &mut Encoder<'_>, entries: &Entries, is_last: bool) {
-    let cursor = entries.get_last_key().filter(|_| !is_last).map(encode_cursor);
-    encoder.start_array(2);
-    encoder.write_optional_bulk(cursor.as_deref());
-    encoder.start_array(2 * entries.len());
-    encoder.write_entries(entries);
 }
 
 #[cfg(test)]

@@ -2,11 +2,15 @@
 
 use std::ops::Bound;
 
-use farleaf::{Bytes, Condition, Error, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write};
+use farleaf::{
+    Bytes, Condition, Error, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write,
+    parse_integer,
+};
 
-use crate::commands::{KeysCommand, Quoted, Refusal, is_keyword};
+use crate::commands::{Command, KeysCommand, Quoted, Refusal, is_keyword};
 use crate::cursor::{CURSOR_MARKER, decode_cursor};
 use crate::parser::Arguments;
+use crate::reply_format::Source;
 
 const DEFAULT_PAGE_LIMIT: usize = 1000;
 /// A larger `LIMIT` means the same, since a page ends at about 1 MiB.
@@ -22,7 +26,7 @@ pub(crate) fn check_key(key: &[u8]) -> Result<&[u8], Refusal> {
 }
 
 #[inline]
-fn check_value(value: &[u8]) -> Result<&[u8], Refusal> {
+pub(crate) fn check_value(value: &[u8]) -> Result<&[u8], Refusal> {
     if value.len() <= MAX_VALUE_BYTES {
         Ok(value)
     } else {
@@ -30,15 +34,46 @@ fn check_value(value: &[u8]) -> Result<&[u8], Refusal> {
     }
 }
 
-/// `GET key`
-#[inline]
-pub(crate) fn parse_get(arguments: Arguments<'_>) -> Result<Request, Refusal> {
-    Ok(Request::Get(Bytes::from_slice(check_key(arguments.get(1))?)))
+/// Returns the request of a `command` for one key, and the source of its reply.
+#[inline(always)]
+pub(crate) fn parse_single_key(
+    command: Command,
+    arguments: Arguments<'_>,
+) -> Result<(Request, Source), Refusal> {
+    let (write, source) = match command {
+        Command::Set => {
+            let write = parse_set(arguments)?;
+            let source =
+                if write.return_previous { Source::PreviousValue } else { Source::Operation };
+            (write, source)
+        }
+        Command::SetAbsent => {
+            (Write { condition: Condition::Absent, ..parse_set(arguments)? }, Source::Applied)
+        }
+        Command::Increment { is_negated } => {
+            (parse_increment(arguments, is_negated)?, Source::Operation)
+        }
+        _ => {
+            debug_assert_eq!(command, Command::Get);
+            let key = Bytes::from_slice(check_key(arguments.get(1))?);
+            return Ok((Request::Get(key), Source::Operation));
+        }
+    };
+    Ok((Request::Write(write), source))
+}
+
+/// `INCR key` and `INCRBY key amount`, or `DECR` and `DECRBY` if `is_negated`.
+fn parse_increment(arguments: Arguments<'_>, is_negated: bool) -> Result<Write, Refusal> {
+    let amount = arguments.iter_from(2).next().map_or(Some(1), parse_integer);
+    let amount = amount.ok_or(Refusal::Invalid("value is not an integer or out of range"))?;
+    let amount = if is_negated { amount.checked_neg() } else { Some(amount) };
+    let amount = amount.ok_or(Refusal::Invalid("decrement would overflow"))?;
+    Ok(Write::for_increment(Bytes::from_slice(check_key(arguments.get(1))?), amount))
 }
 
 /// `SET key value [NX | XX | IFEQ old] [GET]`
 #[inline]
-pub(crate) fn parse_set(arguments: Arguments<'_>) -> Result<Write, Refusal> {
+fn parse_set(arguments: Arguments<'_>) -> Result<Write, Refusal> {
     let mut write = Write {
         key: Bytes::from_slice(check_key(arguments.get(1))?),
         value: Some(Bytes::from_slice(check_value(arguments.get(2))?)),
@@ -70,11 +105,6 @@ pub(crate) fn parse_set(arguments: Arguments<'_>) -> Result<Write, Refusal> {
         write.condition = condition;
     }
     Ok(write)
-}
-
-/// `SETNX key value`
-pub(crate) fn parse_set_absent(arguments: Arguments<'_>) -> Result<Write, Refusal> {
-    Ok(Write { condition: Condition::Absent, ..parse_set(arguments)? })
 }
 
 /// Returns the request of `command` for one of its keys, which was checked.

@@ -4,7 +4,9 @@
 //! values that fit in a leaf, or for the sizes that its connection has recently received. A larger
 //! result is kept only if the budget has room for it.
 
-use farleaf::{Bytes, Condition, Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Response};
+use farleaf::{
+    Bytes, Condition, Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Response, Write,
+};
 
 use crate::scheduler::OperationResult;
 
@@ -42,16 +44,11 @@ impl SizeEstimate {
     pub(crate) fn get_reservation(&self, request: &Request) -> usize {
         let byte_count = match request {
             Request::Get(_) => self.value_length,
-            Request::Write(write) => {
-                let expected_length = match &write.condition {
-                    Condition::Equals(expected) => expected.len(),
-                    _ => 0,
-                };
-                write.key.len()
-                    + write.value.as_ref().map_or(0, Bytes::len)
-                    + expected_length
-                    + usize::from(write.return_previous) * MAX_VALUE_BYTES
-            }
+            Request::Write(write) => measure_write(write),
+            // The value of a read in a batch cannot be discarded.
+            Request::Batch(batch) => (batch.get_operations().iter())
+                .map(|it| OPERATION_BYTES + it.get_write().map_or(MAX_VALUE_BYTES, measure_write))
+                .sum(),
             &Request::Scan { limit, .. } => {
                 (limit * self.entry_length.unwrap_or(MAX_ENTRY_BYTES)).min(MAX_PAGE_BYTES)
                     + limit.min(MAX_RESERVED_ENTRIES) * ENTRY_OVERHEAD_BYTES
@@ -83,6 +80,19 @@ impl SizeEstimate {
     }
 }
 
+/// Returns the bytes of `write` and of its largest result.
+#[inline]
+fn measure_write(write: &Write) -> usize {
+    let expected_length = match &write.condition {
+        Condition::Equals(expected) => expected.len(),
+        _ => 0,
+    };
+    write.key.len()
+        + write.value.as_ref().map_or(0, Bytes::len)
+        + expected_length
+        + usize::from(write.return_previous) * MAX_VALUE_BYTES
+}
+
 /// Returns the memory that `result` and its reply take.
 #[inline]
 pub(crate) fn measure_result(result: &OperationResult) -> usize {
@@ -92,6 +102,9 @@ pub(crate) fn measure_result(result: &OperationResult) -> usize {
         }
         Ok(Response::Page { entries, .. }) => {
             COPY_COUNT * (entries.get_byte_count() + entries.len() * ENTRY_OVERHEAD_BYTES)
+        }
+        Ok(Response::Batch(outcome)) => {
+            outcome.results.iter().map(|it| size_of_val(it) + measure_result(it)).sum()
         }
         _ => 0,
     }

@@ -7,7 +7,7 @@
 //!   write, and a write for everything since the latest write, in amortized constant time.
 //! - A write that had to wait takes the waiting operations of its chain along, as one write. A hot
 //!   key is therefore not limited to one write per round trip.
-//! - Range operations are few, by the caller's bound, and each is compared with the other pending
+//! - Range operations and batches are few, by the caller's bound, and each is compared with the other pending
 //!   operations. So the cost per operation is at most that bound, whatever the pipeline's length.
 
 mod chains;
@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Instant;
 
-use farleaf::{Bytes, Cause, Error, KeyRange, Request, Response};
+use farleaf::{Bytes, Cause, Error, Request, Response};
 use farleaf_fabric::prefetch;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
@@ -55,6 +55,7 @@ pub(crate) enum OperationKind {
     Write,
     Scan,
     DeleteRange,
+    Batch,
 }
 
 enum State {
@@ -111,6 +112,8 @@ pub(crate) struct Scheduler {
     deferred_count: usize,
     ranges: VecDeque<PendingRange>,
     range_delete_count: usize,
+    /// The range deletes and the batches among `ranges`.
+    range_write_count: usize,
     /// Reused for the blockers of a new operation, and for cancelled operations.
     scratch: Vec<Sequence>,
 }
@@ -131,7 +134,7 @@ impl Scheduler {
         self.operations.len()
     }
 
-    /// Returns how many of those are scans or range deletes.
+    /// Returns how many of those are scans, range deletes or batches.
     pub(crate) fn get_range_count(&self) -> usize {
         self.ranges.len()
     }
@@ -298,14 +301,19 @@ impl Scheduler {
                 OperationKind::Write
             }
             Request::Scan { range, .. } => {
-                self.add_range(sequence, range, false);
+                self.add_range(PendingRange::new(sequence, range, false));
                 OperationKind::Scan
             }
             Request::DeleteRange(range) => {
-                self.add_range(sequence, range, true);
+                self.add_range(PendingRange::new(sequence, range, true));
+                self.range_delete_count += 1;
                 OperationKind::DeleteRange
             }
-            Request::Load(_) | Request::Batch(_) => unreachable!("no command runs {request:?}"),
+            Request::Batch(batch) => {
+                self.add_range(PendingRange::for_batch(sequence, batch));
+                OperationKind::Batch
+            }
+            Request::Load(_) => unreachable!("no command loads entries"),
         };
         self.reserved_bytes += reserved_bytes;
         self.operations.push_back(Operation {
@@ -430,12 +438,13 @@ impl Scheduler {
             |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined { .. });
         let run: Vec<_> =
             self.iterate_chain(first).take_while(is_combined).map(|(member, _)| member).collect();
-        if let Some(cause) = find_refusal_cause(&result) {
+        let cause = find_refusal_cause(&result);
+        if cause.is_some() || result == Err(Error::Overflow) {
             self.dissolve_run(&run, cause);
             let submitted_at = self.get_operation_mut(first).submitted_at;
             return self.remove_blocker(first, false, submitted_at, submitter);
         }
-        let mut replay = Replay::start(result);
+        let mut replay = Replay::start(result, self.list_writes(&run).iter().map(|it| it.1));
         for member in run {
             let state = &mut self.get_operation_mut(member).state;
             let State::Combined { request, .. } = std::mem::replace(state, State::Running) else {
@@ -457,7 +466,7 @@ impl Scheduler {
         match operation.kind {
             OperationKind::Get => {}
             OperationKind::Write => drop(self.written_keys.pop_front()),
-            OperationKind::Scan | OperationKind::DeleteRange => drop(self.ranges.pop_front()),
+            _ => self.range_write_count -= usize::from(self.ranges.pop_front()?.is_write),
         }
         let State::Finished(result) = operation.state else { unreachable!("checked above") };
         Some(result)
@@ -467,7 +476,7 @@ impl Scheduler {
     /// returns the hash of `key`.
     #[inline]
     fn add_key(&mut self, sequence: Sequence, key: &Bytes, is_write: bool) -> u64 {
-        if is_write || self.range_delete_count > 0 {
+        if is_write || self.range_write_count > 0 {
             let key = OrderedKey::new(key);
             let ranges = self.ranges.iter().filter(|range| is_write || range.is_write);
             let overlapping = ranges.filter(|range| range.contains_key(&key));
@@ -479,16 +488,16 @@ impl Scheduler {
         FxBuildHasher.hash_one(key.as_slice())
     }
 
-    /// Indexes an operation on `range`, and collects its blockers in `scratch`.
-    fn add_range(&mut self, sequence: Sequence, range: &KeyRange, is_write: bool) {
-        let new = PendingRange::new(sequence, range, is_write);
+    /// Indexes an operation on several keys, and collects its blockers in `scratch`.
+    fn add_range(&mut self, new: PendingRange) {
+        let is_write = new.is_write;
         let writes = self.written_keys.iter().filter(|(_, key)| new.contains_key(key));
         self.scratch.extend(writes.map(|(write, _)| write));
-        if is_write || self.range_delete_count > 0 {
+        if is_write || self.range_write_count > 0 {
             let ranges = self.ranges.iter().filter(|old| old.conflicts_with(&new));
             self.scratch.extend(ranges.map(|old| old.sequence));
         }
-        self.range_delete_count += usize::from(is_write);
+        self.range_write_count += usize::from(is_write);
         if is_write {
             // A lookup is short, so waiting for all of them is cheaper than copying every key.
             let sequences = (0..).map(|index| self.first_sequence.wrapping_add(index));

@@ -9,6 +9,7 @@ use crate::encoder::{Encoder, Protocol};
 use crate::introspection::{COMPATIBLE_VERSION, write_commands, write_config, write_info};
 use crate::parser::Arguments;
 use crate::server::Shared;
+use crate::transaction::{Transaction, TransactionState};
 
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -17,12 +18,9 @@ pub(crate) struct Session {
     name: Vec<u8>,
     pub(crate) protocol: Protocol,
     pub(crate) is_authenticated: bool,
-    /// `MULTI` is accepted, and its commands and `EXEC` are refused. After an error for `MULTI`, go-redis
-    /// up to 9.23 reads no further reply, and takes those of the transaction for its next commands.
-    is_in_transaction: bool,
-    /// The commands of that transaction. Predis sends all of them, reads up to the first error, and takes
-    /// the next reply for that of its `DISCARD`.
-    refused_count: usize,
+    transaction: TransactionState,
+    /// `WATCH` was refused. The client may not have waited for that reply, so its next `EXEC` fails too.
+    has_watched: bool,
     has_sent_hello: bool,
     /// Whether the library of the client is go-redis, if it has named one.
     is_go_redis: Option<bool>,
@@ -35,8 +33,8 @@ impl Session {
             name: Vec::new(),
             protocol: Protocol::default(),
             is_authenticated: shared.options.password.is_none(),
-            is_in_transaction: false,
-            refused_count: 0,
+            transaction: TransactionState::None,
+            has_watched: false,
             has_sent_hello: false,
             is_go_redis: None,
         }
@@ -51,18 +49,79 @@ impl Session {
 
     /// Identifies the command in `arguments`, if this session may run it.
     #[inline]
-    pub(crate) fn admit_command(&mut self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
+    pub(crate) fn admit_command(&self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
         use LocalCommand::{Auth, Discard, Exec, Hello, Quit};
         match identify_command(arguments) {
             Ok(Command::Local(Quit)) => Ok(Command::Local(Quit)),
-            result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction => result,
+            result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction() => result,
             _ if !self.is_authenticated => Err(Refusal::NotAuthenticated),
             result @ Ok(Command::Local(Exec | Discard)) => result,
-            _ if self.is_in_transaction => {
-                self.refused_count += 1;
-                Err(Refusal::Transaction)
+            _ if matches!(self.transaction, TransactionState::Aborted { .. }) => {
+                Err(Refusal::AbortedTransaction)
             }
             result => result,
+        }
+    }
+
+    /// Returns whether `MULTI` has been sent, and neither `EXEC` nor `DISCARD` since.
+    #[inline]
+    pub(crate) fn is_in_transaction(&self) -> bool {
+        !matches!(self.transaction, TransactionState::None)
+    }
+
+    /// Returns the memory that the queued commands take.
+    #[inline]
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        match &self.transaction {
+            TransactionState::Open(transaction) => transaction.get_used_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// Aborts the transaction, if there is one, and returns the reply to the command with `refusal`.
+    pub(crate) fn record_refusal(&mut self, refusal: Refusal) -> Refusal {
+        match &mut self.transaction {
+            TransactionState::None => {}
+            TransactionState::Open(_) => {
+                self.transaction = TransactionState::Aborted { refused_count: 1 };
+                return Refusal::AbortingCommand(Box::new(refusal));
+            }
+            TransactionState::Aborted { refused_count } => *refused_count += 1,
+        }
+        refusal
+    }
+
+    /// Adds `command` to the open transaction, and appends its reply to `bytes`, which is empty.
+    pub(crate) fn queue_command(
+        &mut self,
+        command: Command,
+        arguments: Arguments<'_>,
+        shared: &Shared,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Refusal> {
+        use LocalCommand::{Echo, Ping, Select};
+        if let Command::Local(local @ (Ping | Echo | Select)) = command {
+            self.run_command(local, arguments, shared, bytes)?;
+        }
+        let TransactionState::Open(transaction) = &mut self.transaction else {
+            unreachable!("an aborted transaction admits no command")
+        };
+        match bytes.is_empty() {
+            true => transaction.add_command(command, arguments)?,
+            false => transaction.add_literal(bytes)?,
+        }
+        bytes.clear();
+        Encoder { bytes, protocol: self.protocol }.write_status("QUEUED");
+        Ok(())
+    }
+
+    /// Ends the transaction for its `EXEC`, and returns its commands if they may run.
+    pub(crate) fn take_transaction(&mut self) -> Result<Box<Transaction>, Refusal> {
+        let has_watched = std::mem::take(&mut self.has_watched);
+        match std::mem::take(&mut self.transaction) {
+            TransactionState::Open(_) if has_watched => Err(Refusal::WatchedTransaction),
+            TransactionState::Open(transaction) => Ok(transaction),
+            _ => Err(Refusal::AbortedTransaction),
         }
     }
 
@@ -106,19 +165,29 @@ impl Session {
                 return Err(Refusal::Invalid("DB index is out of range: SELECT accepts only 0"));
             }
             (LocalCommand::Select | LocalCommand::Quit, _) => encoder.write_status("OK"),
-            (LocalCommand::Exec | LocalCommand::Discard, _) if !self.is_in_transaction => {
-                return Err(Refusal::Transaction);
+            (LocalCommand::Multi, _) => {
+                self.transaction = TransactionState::Open(Box::default());
+                encoder.write_status("OK");
             }
-            (LocalCommand::Exec, _) => {
-                self.is_in_transaction = false;
-                return Err(Refusal::AbortedTransaction);
+            (LocalCommand::Exec, _) => return Err(Refusal::Invalid("EXEC without MULTI")),
+            (LocalCommand::Discard, _) => {
+                match std::mem::take(&mut self.transaction) {
+                    TransactionState::None => {
+                        return Err(Refusal::Invalid("DISCARD without MULTI"));
+                    }
+                    TransactionState::Aborted { refused_count: 2.. } => {
+                        return Err(Refusal::DiscardedTransaction);
+                    }
+                    _ => self.has_watched = false,
+                }
+                encoder.write_status("OK");
             }
-            (LocalCommand::Discard, _) if self.refused_count > 1 => {
-                return Err(Refusal::DiscardedTransaction);
+            (LocalCommand::Watch, _) => {
+                self.has_watched = true;
+                return Err(Refusal::Watch);
             }
-            (LocalCommand::Multi | LocalCommand::Discard, _) => {
-                self.refused_count = 0;
-                self.is_in_transaction = command == LocalCommand::Multi;
+            (LocalCommand::Unwatch, _) => {
+                self.has_watched = false;
                 encoder.write_status("OK");
             }
         }

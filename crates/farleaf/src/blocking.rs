@@ -21,8 +21,8 @@ use std::thread::{self, Thread};
 
 use crate::client::ExitWatcher;
 use crate::{
-    BulkLoadError, Bytes, ConnectError, Entries, Error, IntoKeyRange, Metrics, Mismatch, Options,
-    Request, Response,
+    BatchOutcome, BulkLoadError, Bytes, ConnectError, Entries, Error, IntoKeyRange, Metrics,
+    Mismatch, Options, Request, Response, WriteBatch,
 };
 
 /// A blocking [`Client`](crate::Client). It is cheap to clone, and threads can share it.
@@ -85,6 +85,8 @@ impl Client {
         fn delete(key: impl AsRef<[u8]>) -> Result<bool, Error>;
         fn compare_and_swap(key: impl AsRef<[u8]>, expected: Option<&[u8]>, new: Option<&[u8]>)
             -> Result<Result<(), Mismatch>, Error>;
+        fn increment(key: impl AsRef<[u8]>, amount: i64) -> Result<i64, Error>;
+        fn write_batch(batch: WriteBatch) -> Result<BatchOutcome, Error>;
         fn delete_range(range: impl IntoKeyRange) -> Result<u64, Error>;
         fn get_many(keys: impl IntoIterator<Item = impl AsRef<[u8]>>)
             -> Result<Vec<Option<Bytes>>, Error>;

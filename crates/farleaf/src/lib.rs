@@ -2,7 +2,7 @@
 //!
 //! A process that links this crate is a compute server: it reads and changes the tree directly. Keys
 //! are byte strings of up to 256 bytes in unsigned order, and values have up to 64 KiB. Single-key
-//! operations are linearizable, and every failed write says whether it [may have been
+//! operations and [atomic batches](Client::write_batch) are linearizable, and every failed write says whether it [may have been
 //! applied](Error::may_have_applied).
 //!
 //! ```
@@ -45,8 +45,9 @@ pub use client::{BulkLoadError, Client, Mismatch, Scan};
 pub use farleaf_fabric::{LinkStatistics, Purpose, PurposeTraffic, Traffic};
 pub use farleaf_membership::JoinError;
 pub use farleaf_tree::{
-    Bytes, Cause, Completion, Condition, EngineState, Entries, Error, KeyRange, MAX_KEY_BYTES,
-    MAX_VALUE_BYTES, Request, Response, Statistics, Write,
+    BatchOperation, BatchOutcome, Bytes, Cause, Completion, Condition, EngineState, Entries, Error,
+    KeyRange, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request,
+    Response, Statistics, Write, WriteBatch, parse_integer,
 };
 pub use options::{MEMORY_VARIABLE, Options, OptionsError, TOKEN_VARIABLE};
 pub use range::IntoKeyRange;

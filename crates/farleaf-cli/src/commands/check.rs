@@ -51,6 +51,7 @@ fn describe_report(report: &CheckReport) -> String {
         ("locked nodes", report.locked_nodes),
         ("unfinished splits", report.unfinished_splits),
         ("unfinished merges", report.unfinished_merges),
+        ("keys in batches", report.batch_keys),
         ("leaked nodes", report.leaked_nodes),
         ("replica mismatches", report.replica_mismatches),
         ("degraded shards", report.degraded_shards),

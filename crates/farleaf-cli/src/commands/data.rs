@@ -1,4 +1,4 @@
-//! `farleaf get`, `put`, `delete` and `scan`
+//! `farleaf get`, `put`, `increment`, `delete` and `scan`
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
@@ -20,14 +20,14 @@ use crate::standard_streams::open_input;
 const MIN_PARALLEL_ENTRIES: usize = 50_000;
 
 #[derive(Debug, Args)]
-struct Formats {
+pub(super) struct Formats {
     /// text, hex, or a tuple with its field types, such as tuple:u16,u64,str
     #[arg(long, env = "FARLEAF_KEY_FORMAT", value_name = "FORMAT", default_value = "text")]
-    key_format: KeyFormat,
+    pub(super) key_format: KeyFormat,
     /// How values are written
     #[arg(long, env = "FARLEAF_VALUE_FORMAT", value_name = "FORMAT", default_value = "text")]
     #[arg(ignore_case = true)]
-    value_format: Encoding,
+    pub(super) value_format: Encoding,
 }
 
 #[derive(Debug, Args)]
@@ -165,8 +165,32 @@ impl PutArguments {
     }
 }
 
+#[derive(Debug, Args)]
+pub(crate) struct IncrementArguments {
+    /// The key of the counter. An absent key counts as 0.
+    key: OsString,
+    /// The amount to add, which may be negative
+    #[arg(default_value = "1", allow_negative_numbers = true)]
+    amount: i64,
+    #[command(flatten)]
+    formats: Formats,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl IncrementArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        self.add_amount().map(print_outcome).map_err(add_outcome)
+    }
+
+    fn add_amount(self) -> Result<i64> {
+        let key = self.formats.key_format.parse_key(&self.key)?;
+        self.pool.run_with_client(|client| Ok(client.increment(key, self.amount)?))
+    }
+}
+
 /// Makes the message of a failed write begin with its outcome. An error names it unless it precedes the write.
-fn add_outcome(error: anyhow::Error) -> anyhow::Error {
+pub(super) fn add_outcome(error: anyhow::Error) -> anyhow::Error {
     let may_have_applied = error.downcast_ref().is_some_and(farleaf::Error::may_have_applied);
     let has_outcome = may_have_applied || error.to_string().starts_with("not applied");
     if has_outcome { error } else { error.context("not applied") }

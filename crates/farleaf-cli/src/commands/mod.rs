@@ -1,5 +1,6 @@
 //! One module per command, or per group of related commands.
 
+mod batch;
 mod bench;
 mod chaos;
 mod check;
@@ -33,6 +34,10 @@ pub(crate) enum Command {
     Get(data::GetArguments),
     /// Set the value of a key
     Put(data::PutArguments),
+    /// Add to a counter, and print its new value
+    Increment(data::IncrementArguments),
+    /// Run several reads and writes atomically
+    Batch(batch::Arguments),
     /// Delete a key or a range, and print the number of keys deleted
     Delete(data::DeleteArguments),
     /// Print the entries of a range in order, one per line
@@ -78,6 +83,8 @@ impl Command {
             Self::Serve(arguments) => arguments.run()?,
             Self::Get(arguments) => arguments.run()?,
             Self::Put(arguments) => arguments.run()?,
+            Self::Increment(arguments) => arguments.run()?,
+            Self::Batch(arguments) => arguments.run()?,
             Self::Delete(arguments) => arguments.run()?,
             Self::Scan(arguments) => arguments.run()?,
             Self::Status(arguments) => return arguments.run(),

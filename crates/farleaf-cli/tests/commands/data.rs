@@ -36,6 +36,26 @@ fn single_keys_are_written_read_and_deleted() {
 }
 
 #[test]
+fn counters_and_batches_change_all_of_their_keys_or_none() {
+    let pool = Pool::start(3);
+    let create_batch = |words: &str| {
+        let mut command = pool.create_command(&["batch"]);
+        command.args(words.split(' '));
+        command
+    };
+    assert_eq!(pool.run(&["increment", "n"]), "1\n");
+    assert_eq!(pool.run(&["increment", "n", "-3"]), "-2\n");
+    let output = create_batch("insert a x increment n -1 get a get b check n -3").expect_success();
+    assert_eq!(output, "n\t-3\na\tx\nb\n");
+    pool.create_command(&["increment", "a"]).expect_failure(1, "not applied: value is not an");
+    create_batch("delete n check-absent a").expect_failure(1, "operation 2 failed on a");
+    create_batch("delete n increment a 1").expect_failure(1, "not an integer");
+    create_batch("delete n put b").expect_failure(2, "lacks an operand");
+    create_batch("delete n remove a").expect_failure(2, "unknown operation");
+    assert_eq!(pool.run(&["scan"]), "a\tx\nn\t-3\n");
+}
+
+#[test]
 fn the_largest_value_passes_through_standard_input_and_output() {
     let (pool, directory) = (Pool::start(3), tempfile::tempdir().unwrap());
     let path = directory.path().join("value");

@@ -36,7 +36,7 @@ impl Scheduler {
             match self.operations[index].kind {
                 OperationKind::Get => self.link_operation(index, false),
                 OperationKind::Write => self.link_operation(index, true),
-                OperationKind::Scan | OperationKind::DeleteRange => {}
+                OperationKind::Scan | OperationKind::DeleteRange | OperationKind::Batch => {}
             }
         }
     }

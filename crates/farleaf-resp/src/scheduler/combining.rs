@@ -2,7 +2,7 @@
 //!
 //! The operations of a *run* have all arrived before that write is sent, and are answered after it
 //! has finished. So they take effect one after the other at the instant of the write, and each
-//! result follows from the value that the write replaced.
+//! result follows from the value that the write replaced. Increments combine only with each other.
 
 use farleaf::{Bytes, Cause, Condition, Error, Request, Response, Write};
 use rustc_hash::FxHashMap;
@@ -15,33 +15,45 @@ fn is_satisfied(condition: &Condition, value: Option<&[u8]>) -> bool {
         Condition::Absent => value.is_none(),
         Condition::Present => value.is_some(),
         Condition::Equals(expected) => value == Some(expected),
-        _ => unreachable!("no command has {condition:?}"),
+        _ => unreachable!("{condition:?} does not combine with other writes"),
     }
 }
 
-/// The effect of a run so far: it stores `value` if `condition` holds.
+fn get_amount(write: &Write) -> Option<i64> {
+    if let Condition::Increment(amount) = write.condition { Some(amount) } else { None }
+}
+
+/// The effect of a run so far: it adds `amount`, or else stores `value` if `condition` holds.
 #[derive(Clone, Copy)]
 pub(super) struct Run<'a> {
     key: &'a Bytes,
     condition: &'a Condition,
     value: Option<&'a [u8]>,
+    amount: Option<i64>,
 }
 
 impl<'a> Run<'a> {
     pub(super) fn start(write: &'a Write) -> Self {
-        Self { key: &write.key, condition: &write.condition, value: write.value.as_deref() }
+        let (value, amount) = (write.value.as_deref(), get_amount(write));
+        Self { key: &write.key, condition: &write.condition, value, amount }
     }
 
     /// Returns the run with `request` at its end, unless no single write has that effect.
     pub(super) fn append_request(self, request: &'a Request) -> Option<Self> {
         match request {
-            Request::Get(key) if key == self.key => Some(self),
+            Request::Get(key) if key == self.key && self.amount.is_none() => Some(self),
             Request::Write(write) if write.key == *self.key => self.append_write(write),
             _ => None,
         }
     }
 
     fn append_write(self, write: &'a Write) -> Option<Self> {
+        if self.amount.or(get_amount(write)).is_some() {
+            // With one sign, no partial sum overflows unless the total does.
+            let (total, amount) = self.amount.zip(get_amount(write))?;
+            let total = total.checked_add(amount).filter(|_| (total < 0) == (amount < 0))?;
+            return Some(Self { amount: Some(total), ..self });
+        }
         let is_applied = is_satisfied(&write.condition, self.value);
         let value = if is_applied { write.value.as_deref() } else { self.value };
         // The new condition must also account for the states that the run so far leaves unchanged.
@@ -60,6 +72,9 @@ impl<'a> Run<'a> {
     }
 
     pub(super) fn create_request(self) -> Request {
+        if let Some(amount) = self.amount {
+            return Request::Write(Write::for_increment(Bytes::from_slice(self.key), amount));
+        }
         Request::Write(Write {
             key: Bytes::from_slice(self.key),
             value: self.value.map(Bytes::from_slice),
@@ -70,21 +85,39 @@ impl<'a> Run<'a> {
 }
 
 /// The state of the key of a finished run, between two of its operations.
-pub(super) struct Replay(Result<Option<Bytes>, Error>);
+pub(super) enum Replay {
+    Value(Option<Bytes>),
+    Counter(i64),
+    Failed(Error),
+}
 
 impl Replay {
-    /// Starts before the first operation, given the `result` of [`Run::create_request`].
-    pub(super) fn start(result: OperationResult) -> Self {
-        Self(result.map(|response| match response {
-            Response::Written { previous, .. } => previous,
-            _ => unreachable!("the response to Request::Write is Response::Written"),
-        }))
+    /// Starts before the first of the `writes` of a run, given the `result` of [`Run::create_request`].
+    pub(super) fn start<'a>(
+        result: OperationResult,
+        writes: impl Iterator<Item = &'a Write>,
+    ) -> Self {
+        match result {
+            Ok(Response::Written { previous, .. }) => Self::Value(previous),
+            Ok(Response::Counter(sum)) => {
+                Self::Counter(sum - writes.filter_map(get_amount).sum::<i64>())
+            }
+            Ok(response) => unreachable!("{response:?} does not answer Request::Write"),
+            Err(error) => Self::Failed(error),
+        }
     }
 
     /// Returns the result of the next operation of the run.
     pub(super) fn apply_request(&mut self, request: Request) -> OperationResult {
-        match (&mut self.0, request) {
-            (Ok(value), Request::Write(write)) => {
+        match (self, request) {
+            (Self::Counter(sum), request) => {
+                let Request::Write(write) = request else {
+                    unreachable!("the run has only increments")
+                };
+                *sum += get_amount(&write).unwrap_or_default();
+                Ok(Response::Counter(*sum))
+            }
+            (Self::Value(value), Request::Write(write)) => {
                 let (applied, existed) =
                     (is_satisfied(&write.condition, value.as_deref()), value.is_some());
                 let previous = value.as_deref().filter(|_| write.return_previous);
@@ -94,9 +127,11 @@ impl Replay {
                 }
                 Ok(Response::Written { applied, existed, previous })
             }
-            (Ok(value), _) => Ok(Response::Value(value.as_deref().map(Bytes::from_slice))),
-            (Err(Error::OutcomeUnknown(cause)), Request::Get(_)) => Err(Error::NotApplied(*cause)),
-            (Err(error), _) => Err(error.clone()),
+            (Self::Value(value), _) => Ok(Response::Value(value.as_deref().map(Bytes::from_slice))),
+            (Self::Failed(Error::OutcomeUnknown(cause)), Request::Get(_)) => {
+                Err(Error::NotApplied(*cause))
+            }
+            (Self::Failed(error), _) => Err(error.clone()),
         }
     }
 }
@@ -117,6 +152,10 @@ fn list_refused_writes(writes: &[(Sequence, &Write)]) -> Vec<Sequence> {
     let mut later_writes = writes[1..].iter().map(|(_, write)| *write);
     let run = later_writes.try_fold(Run::start(writes[0].1), Run::append_write);
     let run = run.expect("these writes were combined before");
+    if run.amount.is_some() {
+        // A part of the sum may have fewer digits.
+        return Vec::new();
+    }
     // A write needs room only if its condition holds, so that of the run holds until the key changes.
     let (mut is_unchanged, refused_length) = (true, run.value.map(<[u8]>::len));
     let refused = writes.iter().filter(|(_, write)| {
@@ -130,10 +169,8 @@ fn list_refused_writes(writes: &[(Sequence, &Write)]) -> Vec<Sequence> {
 }
 
 impl Scheduler {
-    /// Makes the operations of `run`, which a full pool has refused, wait again. Those that it would refuse
-    /// alone will fail for `cause`, and the first has one blocker for the caller to remove.
-    #[cold]
-    pub(super) fn dissolve_run(&mut self, run: &[Sequence], cause: Cause) {
+    /// Returns the writes among the combined operations `run`.
+    pub(super) fn list_writes(&self, run: &[Sequence]) -> Vec<(Sequence, &Write)> {
         let find_write = |&member: &Sequence| {
             let State::Combined { request, .. } = &self.find_operation(member)?.state else {
                 unreachable!("the run has only combined operations")
@@ -141,14 +178,20 @@ impl Scheduler {
             let Request::Write(write) = &**request else { return None };
             Some((member, write))
         };
-        let writes: Vec<_> = run.iter().filter_map(find_write).collect();
-        let refused_members = list_refused_writes(&writes);
+        run.iter().filter_map(find_write).collect()
+    }
+
+    /// Makes the operations of `run` wait again, after its sum has overflowed or a full pool has refused it for
+    /// `cause`. Those that the pool would refuse alone will fail, and the first has one blocker for the caller to remove.
+    #[cold]
+    pub(super) fn dissolve_run(&mut self, run: &[Sequence], cause: Option<Cause>) {
+        let refused_members = cause.map_or(vec![], |_| list_refused_writes(&self.list_writes(run)));
         // Otherwise the same run would form again.
         self.get_operation_mut(run[1]).starts_run |= refused_members.is_empty();
         for member in refused_members {
             if let State::Combined { cancellation, .. } = &mut self.get_operation_mut(member).state
             {
-                *cancellation = Some(cause);
+                *cancellation = cause;
             }
         }
         let mut blocker_counts = FxHashMap::from_iter([(run[0], 1)]);

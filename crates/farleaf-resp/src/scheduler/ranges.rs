@@ -1,8 +1,8 @@
-//! The overlap of pending range operations with keys and with each other.
+//! The overlap of pending range operations and batches with keys and with each other.
 
 use std::ops::{Bound, RangeBounds};
 
-use farleaf::{Bytes, KeyRange};
+use farleaf::{Bytes, KeyRange, WriteBatch};
 
 use super::Sequence;
 
@@ -25,30 +25,48 @@ impl OrderedKey {
     }
 }
 
-/// A scan or a range delete whose result was not popped.
+/// A scan, a range delete or a batch whose result was not popped.
 pub(super) struct PendingRange {
     pub(super) sequence: Sequence,
     pub(super) is_write: bool,
     bounds: (Bound<OrderedKey>, Bound<OrderedKey>),
+    /// The ascending keys of a batch, which has no bounds.
+    keys: Option<Box<[OrderedKey]>>,
 }
 
 impl PendingRange {
     pub(super) fn new(sequence: Sequence, range: &KeyRange, is_write: bool) -> Self {
         let bounds =
             (range.start.as_ref().map(OrderedKey::new), range.end.as_ref().map(OrderedKey::new));
-        Self { sequence, is_write, bounds }
+        Self { sequence, is_write, bounds, keys: None }
+    }
+
+    /// A batch counts as a write to each of its keys.
+    pub(super) fn for_batch(sequence: Sequence, batch: &WriteBatch) -> Self {
+        let operations = batch.get_operations().iter();
+        let mut keys: Box<[_]> = operations.map(|it| OrderedKey::new(it.get_key())).collect();
+        keys.sort_unstable();
+        let bounds = (Bound::Unbounded, Bound::Unbounded);
+        Self { sequence, is_write: true, bounds, keys: Some(keys) }
     }
 
     #[inline]
     pub(super) fn contains_key(&self, key: &OrderedKey) -> bool {
-        self.bounds.contains(key)
+        self.keys
+            .as_ref()
+            .map_or_else(|| self.bounds.contains(key), |it| it.binary_search(key).is_ok())
     }
 
     /// Returns whether the ranges overlap and one of the operations writes.
     pub(super) fn conflicts_with(&self, other: &Self) -> bool {
         (self.is_write || other.is_write)
-            && self.starts_before_end_of(other)
-            && other.starts_before_end_of(self)
+            && match (&self.keys, &other.keys) {
+                (Some(keys), _) => keys.iter().any(|key| other.contains_key(key)),
+                (None, Some(_)) => other.conflicts_with(self),
+                (None, None) => {
+                    self.starts_before_end_of(other) && other.starts_before_end_of(self)
+                }
+            }
     }
 
     fn starts_before_end_of(&self, other: &Self) -> bool {

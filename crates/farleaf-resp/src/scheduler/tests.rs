@@ -1,7 +1,9 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
 
-use farleaf::{Condition, Entries, Write};
+use farleaf::{
+    BatchOperation, BatchOutcome, Condition, Entries, KeyRange, Write, WriteBatch, parse_integer,
+};
 use fastrand::Rng;
 
 use super::chains::MIN_PURGED_CHAINS;
@@ -52,6 +54,38 @@ fn generate_request(random: &mut Rng, key_count: usize) -> Request {
     }
 }
 
+/// As [`generate_request`], with increments and batches too. The values of other writes are no counters.
+fn generate_any_request(random: &mut Rng, key_count: usize) -> Request {
+    let [first, second] = [(); 2].map(|()| KEYS[random.usize(..key_count)]);
+    match random.u8(..8) {
+        0..3 => Request::Write(Write::for_increment(Bytes::from_slice(first), random.i64(-1..4))),
+        3 => Request::Batch(WriteBatch::new().get(first).delete(second).clone()),
+        _ => generate_request(random, key_count),
+    }
+}
+
+fn execute_any_request(map: &mut BTreeMap<Bytes, Bytes>, request: &Request) -> OperationResult {
+    match request {
+        Request::Write(Write { key, condition: Condition::Increment(amount), .. }) => {
+            let number = map.get(key).map_or(Some(0), |value| parse_integer(value));
+            // The model overflows early.
+            let sum = Some(number.ok_or(Error::NotInteger)? + amount).filter(|&sum| sum < 10);
+            let sum = sum.ok_or(Error::Overflow)?;
+            map.insert(key.clone(), sum.to_string().as_bytes().into());
+            Ok(Response::Counter(sum))
+        }
+        Request::Batch(batch) => {
+            let execute = |operation: &BatchOperation| match operation.get_write() {
+                Some(write) => execute_any_request(map, &Request::Write(write.clone())),
+                None => execute_any_request(map, &Request::Get(operation.get_key().clone())),
+            };
+            let results = batch.get_operations().iter().map(execute).collect();
+            Ok(Response::Batch(BatchOutcome { applied: true, results }))
+        }
+        _ => Ok(execute_request(map, request)),
+    }
+}
+
 fn execute_request(map: &mut BTreeMap<Bytes, Bytes>, request: &Request) -> Response {
     let contains_key =
         |range: &KeyRange, key: &Bytes| (range.start.as_ref(), range.end.as_ref()).contains(key);
@@ -86,7 +120,7 @@ fn execute_request(map: &mut BTreeMap<Bytes, Bytes>, request: &Request) -> Respo
 }
 
 fn is_write(request: &Request) -> bool {
-    matches!(request, Request::Write(_) | Request::DeleteRange(_))
+    matches!(request, Request::Write(_) | Request::DeleteRange(_) | Request::Batch(_))
 }
 
 fn has_conflict(first: &Request, second: &Request) -> bool {
@@ -95,7 +129,8 @@ fn has_conflict(first: &Request, second: &Request) -> bool {
         Request::Scan { range, .. } | Request::DeleteRange(range) => {
             (range.start.as_ref(), range.end.as_ref()).contains(&Bytes::from_slice(key))
         }
-        Request::Load(_) | Request::Batch(_) => unreachable!(),
+        Request::Batch(batch) => batch.get_operations().iter().any(|it| it.get_key()[..] == *key),
+        Request::Load(_) => unreachable!(),
     };
     (is_write(first) || is_write(second))
         && KEYS.iter().any(|key| touches_key(first, key) && touches_key(second, key))
@@ -108,11 +143,12 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
     const FIRST_SEQUENCE: Sequence = Sequence::MAX - 50;
     let get_sequence = |index: usize| FIRST_SEQUENCE.wrapping_add(index as Sequence);
     let mut combined_count = 0;
-    for seed in 0..3000 {
+    for seed in 0..4000 {
         let mut random = Rng::with_seed(seed);
         let mut scheduler = Scheduler { first_sequence: FIRST_SEQUENCE, ..Scheduler::default() };
         let key_count = random.usize(1..=KEYS.len());
-        let requests: Vec<_> = (0..100).map(|_| generate_request(&mut random, key_count)).collect();
+        let generate = if seed < 3000 { generate_request } else { generate_any_request };
+        let requests: Vec<_> = (0..100).map(|_| generate(&mut random, key_count)).collect();
         let (mut running, mut unfinished) = (Vec::<(Sequence, Request)>::new(), Vec::new());
         let (mut map, mut expected_map) = (BTreeMap::new(), BTreeMap::new());
         let (mut pushed_count, mut popped_count, window) = (0, 0, random.usize(2..30));
@@ -123,8 +159,8 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
             let mut submit = create_submitter(|it, request| running.push((it.sequence, request)));
             submit.combining_bytes = [usize::MAX, 0, MAX_LOOKUP_BYTES][seed as usize % 3];
             if let Some((sequence, request)) = finished {
-                let response = execute_request(&mut map, &request);
-                scheduler.finish_operation(sequence, Ok(response), &mut submit);
+                let result = execute_any_request(&mut map, &request);
+                scheduler.finish_operation(sequence, result, &mut submit);
                 unfinished.retain(|&index| scheduler.is_unfinished(get_sequence(index)));
             } else {
                 scheduler.push_request(
@@ -137,17 +173,17 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
                 pushed_count += 1;
             }
             while let Some(result) = scheduler.pop_result() {
-                let expected = execute_request(&mut expected_map, &requests[popped_count]);
-                assert_eq!(result, Ok(expected), "seed {seed}");
+                let expected = execute_any_request(&mut expected_map, &requests[popped_count]);
+                assert_eq!(result, expected, "seed {seed}");
                 popped_count += 1;
             }
             for (position, &index) in unfinished.iter().enumerate() {
                 let earlier = || unfinished[..position].iter().map(|&other| &requests[other]);
                 let must_wait = earlier().any(|other| has_conflict(other, &requests[index]));
-                // Two ranges can overlap outside `KEYS`, and a range delete waits for every lookup.
+                // Two ranges can overlap outside `KEYS`, and a range delete or a batch waits for every lookup.
                 let may_wait = must_wait
                     || match requests[index] {
-                        Request::DeleteRange(_) => position > 0,
+                        Request::DeleteRange(_) | Request::Batch(_) => position > 0,
                         Request::Scan { .. } => {
                             earlier().any(|other| matches!(other, Request::DeleteRange(_)))
                         }
@@ -160,7 +196,14 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
         }
         assert_eq!(map, expected_map, "seed {seed}");
         assert!(scheduler.written_keys.is_empty() && scheduler.ranges.is_empty());
-        assert_eq!((scheduler.get_reserved_bytes(), scheduler.range_delete_count), (0, 0));
+        assert_eq!(
+            (
+                scheduler.get_reserved_bytes(),
+                scheduler.range_delete_count,
+                scheduler.range_write_count
+            ),
+            (0, 0, 0)
+        );
     }
     assert!(combined_count > 10_000, "combined_count is {combined_count}");
 }

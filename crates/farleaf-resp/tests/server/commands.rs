@@ -70,7 +70,7 @@ fn a_refused_command_names_its_cause_and_changes_nothing() {
         ("SET k x NX XX", "-ERR syntax error: NX, XX and IFEQ exclude each other"),
         ("SET k x IFEQ", "-ERR syntax error: IFEQ needs a value"),
         ("SET k", "-ERR wrong number of arguments for 'set' command"),
-        ("MSET k x", "-ERR unknown command 'MSET'"),
+        ("APPEND k x", "-ERR unknown command 'APPEND'"),
         (r#""a\r\n+OK\x1b" k"#, r"-ERR unknown command 'a\r\n+OK\x1b'"),
         ("DELRANGE a +", "-ERR min and max must each be"),
         ("RANGE @6 +", "-ERR the cursor is malformed"),
@@ -78,11 +78,6 @@ fn a_refused_command_names_its_cause_and_changes_nothing() {
         (&format!("RANGE @{} +", "00".repeat(257)), key_error),
         ("RANGE - + LIMIT 0", "-ERR LIMIT needs a positive integer"),
         ("RANGE - + LIMIT -1", "-ERR LIMIT needs a positive integer"),
-        ("MULTI", "+OK"),
-        ("SET k x", "-EXECABORT Farleaf does not support MULTI"),
-        ("MULTI", "-EXECABORT Farleaf does not support MULTI"),
-        ("EXEC", "-EXECABORT Transaction discarded because Farleaf does not support MULTI"),
-        ("EXEC", "-EXECABORT Farleaf does not support MULTI"),
         ("RANGE - +", r#"*[$-1 *["k" "v"]]"#),
     ]);
 }

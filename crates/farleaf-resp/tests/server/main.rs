@@ -10,3 +10,4 @@ mod sessions;
 mod shutdown;
 mod stock_clients;
 mod support;
+mod transactions;

@@ -10,9 +10,9 @@ fn a_client_that_stops_reading_at_an_error_for_multi_stays_in_step() {
     let fixture = Fixture::start();
     let mut client = fixture.connect();
     client.run_command("SET k v");
-    client.send("MULTI\r\nSET k a\r\nSET k b\r\nEXEC\r\n");
+    client.send("MULTI\r\nSET k a EX 1\r\nSET k b\r\nEXEC\r\n");
     if !client.receive_reply().starts_with('-') {
-        assert!((0..3).all(|_| client.receive_reply().contains("does not support MULTI")));
+        assert!((0..3).all(|_| client.receive_reply().starts_with('-')));
     }
     client.check_script(&[("GET k", r#""v""#)]);
 }
@@ -24,7 +24,7 @@ fn a_client_that_stops_reading_at_the_first_error_of_a_transaction_gets_only_err
     for command_count in [2, 10] {
         let mut client = fixture.connect();
         client.run_command("MULTI");
-        client.send("SET k a\r\n".repeat(command_count));
+        client.send("SET k a EX 1\r\n".to_owned() + &"SET k a\r\n".repeat(command_count - 1));
         assert!(client.receive_reply().starts_with('-'));
         client.run_command("DISCARD");
         client.send("SET k b\r\nQUIT\r\n");
@@ -33,7 +33,7 @@ fn a_client_that_stops_reading_at_the_first_error_of_a_transaction_gets_only_err
     }
     // After one command it is in step.
     let script =
-        [("MULTI", "+OK"), ("SET k a", "-EXECABORT"), ("DISCARD", "+OK"), ("GET k", "$-1")];
+        [("MULTI", "+OK"), ("SET k a EX 1", "-EXECABORT"), ("DISCARD", "+OK"), ("GET k", "$-1")];
     fixture.connect().check_script(&script.repeat(2));
 }
 
@@ -42,7 +42,7 @@ fn a_client_that_stops_reading_at_the_first_error_of_a_transaction_gets_only_err
 fn the_commands_around_a_refused_transaction_run_and_reply() {
     let fixture = Fixture::start();
     let mut client = fixture.connect();
-    client.send("SET k v\r\nMULTI\r\nSET k a\r\nSET k b\r\nEXEC\r\nGET k\r\nQUIT\r\n");
+    client.send("SET k v\r\nMULTI\r\nSET k a EX 1\r\nSET k b\r\nEXEC\r\nGET k\r\nQUIT\r\n");
     let replies = client.read_until_close();
     let codes: Vec<_> = replies.lines().filter_map(|line| line.split(' ').next()).collect();
     assert_eq!(codes, ["+OK", "+OK", "-EXECABORT", "-EXECABORT", "-EXECABORT", "$1", "v", "+OK"]);

@@ -49,10 +49,10 @@ pub enum Error {
         key_bytes: u32,
     },
     /// The key of an increment has a value that is not an `i64` as decimal text.
-    #[error("the value is not an integer or out of range")]
+    #[error("value is not an integer or out of range")]
     NotInteger,
     /// The sum of an increment is not an `i64`.
-    #[error("the increment would overflow")]
+    #[error("increment or decrement would overflow")]
     Overflow,
     /// The pool has format level 3, which has no counters and no batches.
     #[error("counters and batches need a pool of format level 4: run `farleaf upgrade`")]

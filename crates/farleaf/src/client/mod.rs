@@ -19,7 +19,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::{fmt, mem};
 
-use farleaf_tree::{Bytes, Condition, Error, Request, Response, Write};
+use farleaf_tree::{BatchOutcome, Bytes, Condition, Error, Request, Response, Write, WriteBatch};
 use futures::channel::oneshot::{self, Receiver};
 use futures::future::{Shared, try_join_all};
 use futures::{FutureExt, TryFutureExt};
@@ -195,13 +195,43 @@ impl Client {
         expected: Option<&[u8]>,
         new: Option<&[u8]>,
     ) -> Result<Result<(), Mismatch>, Error> {
-        let condition = expected.map_or(Condition::Absent, |value| Condition::Equals(value.into()));
-        let value = new.map(Bytes::from_slice);
-        let write = Write { key: copy_bytes(key), value, condition, return_previous: true };
+        let write = Write::for_swap(key.as_ref(), expected, new);
         match self.execute(Request::Write(write)).await? {
             Response::Written { applied: true, .. } => Ok(Ok(())),
             Response::Written { previous, .. } => Ok(Err(Mismatch { current: previous })),
             _ => unreachable!("the response to Request::Write is Response::Written"),
+        }
+    }
+
+    /// Adds `amount` to the counter at `key`, and returns its new value. A counter is an `i64` as decimal text,
+    /// and an absent key counts as 0. A repeated call adds `amount` again.
+    pub async fn increment(&self, key: impl AsRef<[u8]>, amount: i64) -> Result<i64, Error> {
+        match self.execute(Request::Write(Write::for_increment(copy_bytes(key), amount))).await? {
+            Response::Counter(sum) => Ok(sum),
+            _ => unreachable!("the response to an increment is Response::Counter"),
+        }
+    }
+
+    /// Runs all operations of `batch` at one moment, or none if a condition fails. After an unknown outcome too,
+    /// it takes effect whole or not at all.
+    ///
+    /// ```
+    /// # let cluster = farleaf::testing::TestCluster::start();
+    /// # let options = cluster.get_options();
+    /// # futures::executor::block_on(async {
+    /// # let client = farleaf::Client::connect(&options).await?;
+    /// let mut batch = farleaf::WriteBatch::new();
+    /// batch.insert("event/7/1000", "parcel 41").put("parcel/41", "event/7/1000").increment("events", 1);
+    /// assert!(client.write_batch(batch.clone()).await?.applied);
+    /// // The insert makes the batch safe to repeat.
+    /// assert!(!client.write_batch(batch).await?.applied);
+    /// assert_eq!(client.get("events").await?.as_deref(), Some(&b"1"[..]));
+    /// # Ok::<(), Box<dyn std::error::Error>>(()) }).unwrap();
+    /// ```
+    pub async fn write_batch(&self, batch: WriteBatch) -> Result<BatchOutcome, Error> {
+        match self.execute(Request::Batch(batch)).await? {
+            Response::Batch(outcome) => Ok(outcome),
+            _ => unreachable!("the response to Request::Batch is Response::Batch"),
         }
     }
 

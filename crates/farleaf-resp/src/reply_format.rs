@@ -1,0 +1,140 @@
+//! The encoding of the reply to one command from the results of its operations.
+
+use farleaf::{BatchOutcome, Entries, Error, Response};
+
+use crate::commands::KeysCommand;
+use crate::cursor::encode_cursor;
+use crate::encoder::Encoder;
+
+/// What a reply is made from.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    /// This many bytes that are already encoded.
+    Literal(usize),
+    /// The result of one operation.
+    Operation,
+    /// The previous value of one write.
+    PreviousValue,
+    /// Whether one write was applied, as an integer.
+    Applied,
+    /// The results of this many operations.
+    Keys(KeysCommand, usize),
+    /// The writes of an `MSET`, or of an `MSETNX` if `is_conditional`.
+    Pairs { pair_count: usize, is_conditional: bool },
+    /// The outcome of one batch, and its [`BatchReply`].
+    Batch,
+}
+
+/// The sources of the replies to the commands of a batch.
+#[derive(Default)]
+pub(crate) struct BatchReply {
+    sources: Vec<Source>,
+    literals: Vec<u8>,
+    pub(crate) is_array: bool,
+}
+
+impl BatchReply {
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        size_of_val(&self.sources[..]) + self.literals.len()
+    }
+
+    pub(crate) fn add_source(&mut self, source: Source) {
+        self.sources.push(source);
+    }
+
+    pub(crate) fn add_literal(&mut self, reply: &[u8]) {
+        self.literals.extend_from_slice(reply);
+        self.sources.push(Source::Literal(reply.len()));
+    }
+
+    pub(crate) fn write_outcome(&self, encoder: &mut Encoder<'_>, outcome: &BatchOutcome) {
+        if self.is_array {
+            encoder.start_array(self.sources.len());
+        }
+        let (mut literals, mut results) = (&self.literals[..], &outcome.results[..]);
+        let mut take_results =
+            |count| results.split_off(..count).expect("each operation has a result");
+        for &source in &self.sources {
+            match source {
+                Source::Literal(length) => {
+                    encoder
+                        .bytes
+                        .extend(literals.split_off(..length).expect("the bytes were added"));
+                }
+                Source::Keys(KeysCommand::MultiGet, key_count) => {
+                    encoder.start_array(key_count);
+                    take_results(key_count).iter().for_each(|it| write_result(encoder, it, source));
+                }
+                Source::Keys(_, key_count) => {
+                    let found =
+                        take_results(key_count).iter().flatten().filter(|it| has_found_key(it));
+                    encoder.write_integer(found.count() as i64);
+                }
+                Source::Pairs { pair_count, is_conditional } => {
+                    let is_applied =
+                        |it: &_| matches!(it, Ok(Response::Written { applied: true, .. }));
+                    match take_results(pair_count).iter().all(is_applied) {
+                        applied if is_conditional => encoder.write_integer(applied.into()),
+                        _ => encoder.write_status("OK"),
+                    }
+                }
+                _ => write_result(encoder, &take_results(1)[0], source),
+            }
+        }
+    }
+}
+
+/// Returns whether the key of a lookup or a delete was present.
+#[inline]
+pub(crate) fn has_found_key(response: &Response) -> bool {
+    matches!(response, Response::Value(Some(_)) | Response::Written { existed: true, .. })
+}
+
+/// Returns the word that starts the reply for `error`.
+pub(crate) fn get_error_code(error: &Error) -> &'static str {
+    match error {
+        _ if error.may_have_applied() => "UNKNOWN",
+        Error::NotApplied(_) => "TRYAGAIN",
+        Error::PoolFull => "OOM",
+        Error::DataLost | Error::PoolLost => "LOST",
+        _ => "ERR",
+    }
+}
+
+pub(crate) fn write_error(encoder: &mut Encoder<'_>, error: &Error) {
+    encoder.write_error(format_args!("{} {error}", get_error_code(error)));
+}
+
+fn write_result(encoder: &mut Encoder<'_>, result: &Result<Response, Error>, source: Source) {
+    match result {
+        Ok(response) => write_response(encoder, response, source),
+        Err(error) => write_error(encoder, error),
+    }
+}
+
+#[inline]
+pub(crate) fn write_response(encoder: &mut Encoder<'_>, response: &Response, source: Source) {
+    match response {
+        Response::Written { previous, .. } if matches!(source, Source::PreviousValue) => {
+            encoder.write_optional_bulk(previous.as_deref());
+        }
+        Response::Written { applied, .. } if matches!(source, Source::Applied) => {
+            encoder.write_integer((*applied).into());
+        }
+        Response::Value(value) => encoder.write_optional_bulk(value.as_deref()),
+        Response::Written { applied: true, .. } | Response::Loaded => encoder.write_status("OK"),
+        Response::Written { applied: false, .. } => encoder.write_optional_bulk(None),
+        Response::Page { entries, is_last } => write_page(encoder, entries, *is_last),
+        Response::Counter(sum) => encoder.write_integer(*sum),
+        Response::Batch(_) => unreachable!("a batch has a BatchReply"),
+        Response::Deleted(count) => encoder.write_integer(count.cast_signed()),
+    }
+}
+
+fn write_page(encoder: &mut Encoder<'_>, entries: &Entries, is_last: bool) {
+    let cursor = entries.get_last_key().filter(|_| !is_last).map(encode_cursor);
+    encoder.start_array(2);
+    encoder.write_optional_bulk(cursor.as_deref());
+    encoder.start_array(2 * entries.len());
+    encoder.write_entries(entries);
+}
