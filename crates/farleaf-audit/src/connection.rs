@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use anyhow::Result;
 use redis::{Cmd, Value};
 
-use crate::encoding::{ABSENT, Key, Namespace, decode_value, encode_value};
+use crate::encoding::{ABSENT, Key, LEDGER_ACCOUNTS, Namespace, decode_value, encode_value};
 use crate::history::{Clock, Condition, Operation, Outcome, Request};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,6 +55,47 @@ impl Connection {
         requests.into_iter().map(complete_request).collect()
     }
 
+    /// Sends `requests` between `MULTI` and `EXEC`. None may be on a range, and a transfer must be the only one.
+    pub fn run_transaction(&mut self, requests: Vec<Request>) -> Vec<Operation> {
+        let mut commands = Vec::from_iter(requests.iter().map(|it| self.encode_request(it, None)));
+        if let [Request::Transfer { target, .. }] = requests[..] {
+            commands.push(redis::cmd("INCR").arg(self.namespace.encode_account(target)).clone());
+        }
+        let start_ns = self.clock.get_time_ns();
+        let reply = self.execute_transaction(&commands).ok();
+        let (server, end_ns) = (self.server, self.clock.get_time_ns());
+        let complete_request = |(index, request): (usize, Request)| {
+            let outcome = match &reply {
+                None => Outcome::NoReply,
+                Some(Value::Array(replies))
+                    if replies.len() == commands.len()
+                        && !matches!(request, Request::Transfer { .. }) =>
+                {
+                    decode_reply(&request, replies[index].clone())
+                }
+                Some(reply) => decode_reply(&request, reply.clone()),
+            };
+            Operation { server, start_ns, end_ns, request, outcome }
+        };
+        requests.into_iter().enumerate().map(complete_request).collect()
+    }
+
+    /// Returns the first error among the replies, or else the reply to `EXEC`.
+    fn execute_transaction(&mut self, commands: &[Cmd]) -> Result<Value> {
+        let (multi, exec) = (redis::cmd("MULTI"), redis::cmd("EXEC"));
+        let all_commands = || [&multi].into_iter().chain(commands).chain([&exec]);
+        let bytes = Vec::from_iter(all_commands().flat_map(Cmd::get_packed_command));
+        self.stream.send_packed_command(&bytes)?;
+        let mut result = Value::Nil;
+        for _ in all_commands() {
+            let reply = self.stream.recv_response()?;
+            if !matches!(result, Value::ServerError(_)) {
+                result = reply;
+            }
+        }
+        Ok(result)
+    }
+
     fn encode_bounds(&self, range: &Range<Key>) -> [Vec<u8>; 2] {
         [(b"[", range.start), (b"(", range.end)]
             .map(|(kind, key)| [&kind[..], &self.namespace.encode_bound(key)].concat())
@@ -86,6 +127,16 @@ impl Connection {
                 }
                 command.arg("RANGE").arg(&bounds).arg(is_reverse.then_some("REV"));
                 command.arg("LIMIT").arg(page_limit)
+            }
+            Request::Transfer { source, .. } => {
+                command.arg("DECR").arg(self.namespace.encode_account(source))
+            }
+            Request::Count => {
+                command.arg("INCR").arg(self.namespace.encode_account(LEDGER_ACCOUNTS))
+            }
+            Request::ReadLedger => {
+                let keys = (0..=LEDGER_ACCOUNTS).map(|index| self.namespace.encode_account(index));
+                command.arg("MGET").arg(Vec::from_iter(keys))
             }
         };
         command
@@ -123,6 +174,13 @@ fn decode_reply(request: &Request, reply: Value) -> Outcome {
         (_, Value::ServerError(error)) if matches!(error.code(), "TRYAGAIN" | "OOM") => {
             Outcome::NotApplied
         }
+        // A command of the transaction has timed out before it was queued.
+        (_, Value::ServerError(error))
+            if error.code() == "EXECABORT"
+                && error.details().is_some_and(|it| it.contains("TRYAGAIN")) =>
+        {
+            Outcome::NotApplied
+        }
         (_, Value::ServerError(error)) if error.code() == "UNKNOWN" => Outcome::Unknown,
         (Get(_) | Set { returns_previous: true, .. }, Value::Nil) => Outcome::Value(ABSENT),
         (Get(key) | Set { key, returns_previous: true, .. }, Value::BulkString(bytes)) => {
@@ -134,6 +192,12 @@ fn decode_reply(request: &Request, reply: Value) -> Outcome {
         }
         (Delete(_), Value::Int(count @ 0..=1)) => Outcome::Changed(count > 0),
         (DeleteRange(_), Value::Int(count @ 0..)) => Outcome::DeletedCount(count as u64),
+        (Request::Count, Value::Int(sum)) => Outcome::Numbers(vec![sum]),
+        (Request::Transfer { .. } | Request::ReadLedger, reply)
+            if let Ok(numbers) = redis::from_redis_value_ref::<Vec<Option<i64>>>(&reply) =>
+        {
+            Outcome::Numbers(numbers.into_iter().map(Option::unwrap_or_default).collect())
+        }
         (_, reply) => Outcome::Invalid(format!("{reply:?}").chars().take(200).collect()),
     }
 }

@@ -26,6 +26,11 @@ pub const RETENTION_PARTITION: u8 = TAIL_COUNT + 2;
 /// The size of a segment of that partition. Each range delete stays within one segment.
 pub const SEGMENT_KEYS: u64 = 1 << 32;
 
+/// The accounts of the *ledger*, whose keys are outside all partitions. Transfers go from even to odd ones.
+pub const LEDGER_ACCOUNTS: usize = 16;
+/// The keys of the ledger begin with this.
+pub const LEDGER_PREFIX: &[u8] = b"audit-ledger:";
+
 const MAX_KEY_BYTES: usize = 256;
 const MAX_VALUE_BYTES: usize = 65_536;
 
@@ -59,6 +64,11 @@ impl Namespace {
             _ => {}
         }
         bytes
+    }
+
+    /// Returns the key of the account at `index`, or of the counter if that is [`LEDGER_ACCOUNTS`].
+    pub fn encode_account(self, index: usize) -> Vec<u8> {
+        [LEDGER_PREFIX, &self.0.to_be_bytes(), &[index as u8]].concat()
     }
 
     /// Returns the key and the value of an entry, each of which may be [`CORRUPT`].

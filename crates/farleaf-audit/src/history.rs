@@ -58,6 +58,17 @@ pub enum Request {
         /// The `LIMIT` of each page.
         page_limit: u32,
     },
+    /// `DECR` of one account of the ledger and `INCR` of another, in a transaction.
+    Transfer {
+        /// The index of the account that falls.
+        source: usize,
+        /// That of the account that rises.
+        target: usize,
+    },
+    /// `INCR` of the counter of the ledger.
+    Count,
+    /// `MGET` of all accounts and the counter, in a transaction.
+    ReadLedger,
 }
 
 /// The result of a command.
@@ -79,6 +90,8 @@ pub enum Outcome {
     NoReply,
     /// A reply that the documentation does not allow for the request.
     Invalid(String),
+    /// The values that a request on the ledger has returned. An absent key is 0.
+    Numbers(Vec<i64>),
 }
 
 /// A request with its outcome. Times are nanoseconds since the start of the history.
@@ -99,8 +112,8 @@ pub struct Operation {
 impl Operation {
     /// Returns whether the server replied without an error.
     pub fn is_acknowledged(&self) -> bool {
-        use Outcome::{Changed, DeletedCount, Entries, Value};
-        matches!(self.outcome, Value(_) | Changed(_) | DeletedCount(_) | Entries(_))
+        use Outcome::{Changed, DeletedCount, Entries, Numbers, Value};
+        matches!(self.outcome, Numbers(_) | Value(_) | Changed(_) | DeletedCount(_) | Entries(_))
     }
 
     /// Returns whether the request is a write to one key.

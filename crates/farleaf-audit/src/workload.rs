@@ -10,13 +10,15 @@ use fastrand::Rng;
 
 use crate::connection::Connection;
 use crate::encoding::{
-    ABSENT, Key, Namespace, PIPELINE_PARTITION, RETENTION_PARTITION, SEGMENT_KEYS,
+    ABSENT, Key, LEDGER_ACCOUNTS, Namespace, PIPELINE_PARTITION, RETENTION_PARTITION, SEGMENT_KEYS,
     SHARED_PARTITION, TAIL_COUNT, get_partition, make_key,
 };
 use crate::history::{Clock, Condition, History, Operation, Outcome, Request};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_PIPELINE_LENGTH: usize = 8;
+/// One of this many pipelines is a transaction.
+const TRANSACTION_ODDS: u8 = 16;
 /// The shared keys in use form a window that advances, so the final read-back sees the last value
 /// of many keys, and the unresolved writes of each key stay few.
 const SHARED_WINDOW_KEYS: u64 = 256;
@@ -127,9 +129,13 @@ impl Client<'_> {
                 continue;
             };
             let start = Instant::now();
-            let requests =
-                self.generate_overwrites(server).unwrap_or_else(|| self.generate_pipeline());
-            let completed = open_connection.run_pipeline(requests);
+            let completed = match self.generate_overwrites(server) {
+                Some(overwrites) => open_connection.run_pipeline(overwrites),
+                None if self.rng.u8(..TRANSACTION_ODDS) == 0 => {
+                    open_connection.run_transaction(self.generate_transaction())
+                }
+                None => open_connection.run_pipeline(self.generate_pipeline()),
+            };
             for operation in &completed {
                 match (&operation.request, &operation.outcome) {
                     (_, Outcome::NoReply) => connection = None,
@@ -169,8 +175,20 @@ impl Client<'_> {
         (!requests.is_empty()).then_some(requests)
     }
 
+    /// Returns a request on the ledger, or requests on the keys that single operations use too.
+    fn generate_transaction(&mut self) -> Vec<Request> {
+        let [source, target] =
+            [0, 1].map(|parity| 2 * self.rng.usize(..LEDGER_ACCOUNTS / 2) + parity);
+        match self.rng.u32(..20) {
+            0 => vec![Request::ReadLedger],
+            1..6 => vec![Request::Transfer { source, target }],
+            _ => (0..self.rng.usize(2..=4)).map(|_| self.generate_single_key_request()).collect(),
+        }
+    }
+
     fn generate_pipeline(&mut self) -> Vec<Request> {
-        match self.rng.u32(..120) {
+        match self.rng.u32(..124) {
+            120.. => vec![Request::Count],
             0..15 => vec![self.generate_scan()],
             15 => {
                 // Ranges this long empty whole leaves, and the nearest reach the contended one.

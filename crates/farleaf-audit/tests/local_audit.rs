@@ -71,6 +71,7 @@ fn keeps_every_promise_under_faults() {
     let (mut history, report) =
         run_audit(&create_options(build_farleaf(), Duration::from_secs(15)));
     assert!(report.violations.is_empty(), "{report}");
+    assert!(report.counts.contains_key("acknowledged transfers"), "{report}");
 
     // The same history is rejected if the final dump lacks one key in ten.
     let Outcome::Entries(entries) = &mut history.operations.last_mut().unwrap().outcome else {

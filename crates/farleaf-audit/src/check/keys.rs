@@ -145,7 +145,13 @@ fn project_history(history: &History) -> BTreeMap<Key, Vec<Step>> {
                     steps.push(make_step((Condition::Equals(value), None)));
                 }
             }
-            (Request::Scan { .. }, _) => {}
+            (
+                Request::Scan { .. }
+                | Request::Transfer { .. }
+                | Request::Count
+                | Request::ReadLedger,
+                _,
+            ) => {}
             (Request::DeleteRange(range), _) => {
                 for (_, steps) in steps_by_key.range_mut(range.clone()) {
                     steps.push(make_step((Condition::Always, Some(ABSENT))));

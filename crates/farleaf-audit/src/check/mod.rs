@@ -2,6 +2,7 @@
 
 mod deleted_counts;
 mod keys;
+mod ledger;
 mod register;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,10 @@ pub enum Promise {
     PipelineOrder,
     /// Overlapping range deletes together count each deleted key once.
     DeletedCount,
+    /// The accounts that one transaction reads have the sum 0, so it sees all or none of each transfer.
+    Atomicity,
+    /// An increment or a transfer counts once if it is acknowledged, and otherwise at most once.
+    ExactCount,
     /// A failed compute server blocks the writes of the others for at most 2 s.
     LockBound,
     /// A compute server that is cut off acknowledges no write, and its writes do not apply late.
@@ -110,6 +115,7 @@ pub fn check_history(history: &History) -> Report {
         check_reply(operation, &mut report);
     }
     keys::check_keys(history, &mut report);
+    ledger::check_ledger(history, &mut report);
     deleted_counts::check_deleted_counts(history, &mut report);
     for fault in &history.compute_faults {
         check_compute_fault(&history.operations[..history.read_back_index], fault, &mut report);
@@ -138,6 +144,9 @@ fn check_reply(operation: &Operation, report: &mut Report) {
         (Request::Set { .. } | Request::Delete(_), _) => "acknowledged single-key writes",
         (Request::DeleteRange(_), _) => "acknowledged range deletes",
         (Request::Scan { .. }, _) => "acknowledged scans",
+        (Request::Transfer { .. }, _) => "acknowledged transfers",
+        (Request::Count, _) => "acknowledged increments",
+        (Request::ReadLedger, _) => "acknowledged reads of all accounts",
     };
     report.add_count(name, 1);
     let violated = match (&operation.request, &operation.outcome) {

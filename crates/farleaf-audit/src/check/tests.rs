@@ -256,3 +256,23 @@ fn reports_invalid_replies_and_empty_histories() {
     assert_violated(&[(10, 20, Get(1), Outcome::Invalid("ERR".into()))], &[ValidReply]);
     assert_eq!(list_violated(&History::default()), [Conclusive]);
 }
+
+#[test]
+fn reports_partial_lost_and_repeated_transfers() {
+    let read_ledger = |start, source, target| {
+        let mut numbers = vec![0; crate::encoding::LEDGER_ACCOUNTS + 1];
+        (numbers[0], numbers[1]) = (source, target);
+        (start, start + 1, Request::ReadLedger, Outcome::Numbers(numbers))
+    };
+    let transfer = |outcome| (10, 20, Request::Transfer { source: 0, target: 1 }, outcome);
+    let acknowledged = || transfer(Outcome::Numbers(vec![-1, 1]));
+    assert_violated(&[acknowledged(), read_ledger(15, 0, 0), read_ledger(30, -1, 1)], &[]);
+    assert_violated(&[transfer(Unknown), read_ledger(30, 0, 0), read_ledger(40, -1, 1)], &[]);
+    assert_violated(&[transfer(Unknown), read_ledger(30, -1, 0)], &[Atomicity]);
+    assert_violated(&[acknowledged(), read_ledger(30, 0, 0)], &[ExactCount]);
+    assert_violated(&[acknowledged(), read_ledger(30, -2, 2)], &[ExactCount]);
+    assert_violated(&[transfer(NotApplied), read_ledger(30, -1, 1)], &[ExactCount]);
+    let count = |sum| (10, 20, Request::Count, Outcome::Numbers(vec![sum]));
+    assert_violated(&[count(2), count(1)], &[]);
+    assert_violated(&[count(1), count(1)], &[ExactCount]);
+}

@@ -5,7 +5,7 @@ use std::{fs, path::Path, process::Command};
 use anyhow::{Context, Result, ensure};
 
 use super::cluster::COMPUTE_SERVER_COUNT;
-use crate::encoding::{ALL_KEYS, Key, Namespace, ValueId};
+use crate::encoding::{ALL_KEYS, Key, LEDGER_PREFIX, Namespace, ValueId};
 use crate::history::{Clock, Operation, Outcome, Request};
 
 const HEADER: &[u8] = b"FARLEAF-DUMP\x03\0\0\0";
@@ -32,26 +32,30 @@ pub fn record_dump(
     })
 }
 
-/// Returns the entries of the dump file `bytes`.
+/// Returns the entries of the dump file `bytes`, without those of the ledger.
 fn parse_dump(bytes: &[u8], namespace: Namespace) -> Result<Vec<(Key, ValueId)>> {
     let mut input = bytes.strip_prefix(HEADER).context("the dump has a wrong header")?;
     take_bytes(&mut input, ORIGIN_BYTES + CHECKSUM_BYTES)?;
-    let mut entries = Vec::new();
+    let (mut entries, mut total_count) = (Vec::new(), 0);
     loop {
         let payload_length = take_integer(&mut input, 4)?;
         let entry_count = take_integer(&mut input, 4)?;
         let mut payload = take_bytes(&mut input, payload_length)?;
         take_bytes(&mut input, CHECKSUM_BYTES)?;
         if entry_count == 0 {
-            let is_complete = take_integer(&mut payload, 8)? == entries.len() && input.is_empty();
+            let is_complete = take_integer(&mut payload, 8)? == total_count && input.is_empty();
             ensure!(is_complete, "the dump has a wrong end block");
             return Ok(entries);
         }
+        total_count += entry_count;
         for _ in 0..entry_count {
             let key_length = take_integer(&mut payload, 2)?;
             let value_length = take_integer(&mut payload, 4)?;
             let key = take_bytes(&mut payload, key_length)?;
-            entries.push(namespace.decode_entry(key, take_bytes(&mut payload, value_length)?));
+            let value = take_bytes(&mut payload, value_length)?;
+            entries.extend(
+                (!key.starts_with(LEDGER_PREFIX)).then(|| namespace.decode_entry(key, value)),
+            );
         }
     }
 }
