@@ -2,10 +2,13 @@
 
 use std::ops::Bound;
 
-use farleaf::{Bytes, Condition, KeyRange, Request, Response, Write};
+use farleaf::{Bytes, Condition, KeyRange, Request, Response, Write, WriteBatch};
 
 use crate::scenario::{EntryId, Extent, Operation, Scenario, WriteId};
 use crate::view::{Problem, View, Violation};
+
+/// No entry of a workload with counters has a key with this prefix.
+const COUNTER_PREFIX: &[u8] = b"counter:";
 
 #[inline]
 pub(crate) fn create_write(key: Bytes, value: Option<Bytes>, condition: Condition) -> Request {
@@ -33,6 +36,19 @@ pub(crate) fn create_request(
         Operation::Overwrite { entry, version } => {
             let (key, value) = scenario.create_overwrite(entry, version);
             create_write(key, Some(value), Condition::Present)
+        }
+        Operation::Batch { depot, indexes, version } => {
+            let mut batch = WriteBatch::new();
+            for index in indexes {
+                let (key, value) = scenario.create_overwrite(EntryId { depot, index }, version);
+                batch.update(key, value);
+            }
+            Request::Batch(batch)
+        }
+        Operation::Increment { counter, .. } => {
+            let mut key = Bytes::from_slice(COUNTER_PREFIX);
+            key.extend(counter.to_be_bytes());
+            Request::Write(Write::for_increment(key, 1))
         }
         Operation::Scan(ref scan) => {
             let Extent { depot, ref indexes } = scan.extent;
@@ -84,6 +100,12 @@ pub(crate) fn check_response(
         }
         (Operation::Overwrite { entry, .. }, Response::Written { existed, .. }) => {
             (*existed, Problem::PreviousState, *entry)
+        }
+        (&mut Operation::Batch { depot, indexes: [index, _], .. }, Response::Batch(outcome)) => {
+            (outcome.applied, Problem::PreviousState, EntryId { depot, index })
+        }
+        (&mut Operation::Increment { counter, previous_sum }, &Response::Counter(sum)) => {
+            (sum > previous_sum, Problem::Stale, EntryId { depot: 0, index: counter.into() })
         }
         (Operation::Trim { .. }, Response::Deleted(_)) => return Ok(()),
         _ => (false, Problem::ResponseType, EntryId { depot: 0, index: 0 }),

@@ -97,6 +97,17 @@ pub(crate) enum Operation {
         entry: EntryId,
         version: f64,
     },
+    /// An `Overwrite` of two entries of a depot, as one atomic batch.
+    Batch {
+        depot: u16,
+        indexes: [u64; 2],
+        version: f64,
+    },
+    /// Adds 1 to a counter, which this generator has already seen at `previous_sum`.
+    Increment {
+        counter: u16,
+        previous_sum: i64,
+    },
     Scan(Scan),
     /// Deletes the entries of a depot whose timestamp precedes the event time `cutoff`.
     Trim {
@@ -137,7 +148,10 @@ impl Operation {
             Self::Lookup { .. } | Self::ReadModifyWrite { .. } => Kind::Lookup,
             Self::Write { is_delete: true, .. } => Kind::Delete,
             Self::Write { id, .. } if id.number == 0 => Kind::Insert,
-            Self::Write { .. } | Self::Overwrite { .. } => Kind::Update,
+            Self::Write { .. }
+            | Self::Overwrite { .. }
+            | Self::Batch { .. }
+            | Self::Increment { .. } => Kind::Update,
             Self::Scan(_) => Kind::Scan,
             Self::Trim { .. } => Kind::Trim,
         }
@@ -208,6 +222,9 @@ pub(crate) trait Scenario {
 
     /// Notes the acknowledgement, at the wall-clock time `now`, of an [`Operation::Overwrite`].
     fn record_overwrite(&mut self, _entry: EntryId, _view: &View<'_>, _now: f64) {}
+
+    /// Notes the result of an [`Operation::Increment`].
+    fn record_sum(&mut self, _counter: u16, _sum: i64) {}
 
     /// Notes that a write of some generator exceeded its timeout in the last step.
     fn excuse_late_writes(&mut self) {}

@@ -49,6 +49,8 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "secondary-key",
     "read-your-writes",
     "large-tail",
+    "hot-counter",
+    "paired-updates",
     "ycsb-a",
     "ycsb-b",
     "ycsb-c",

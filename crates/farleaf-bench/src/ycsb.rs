@@ -103,6 +103,8 @@ pub(crate) struct YcsbScenario {
     next_record: u64,
     /// Empty until the first update, since a look at it misses the processor's cache.
     own_updates: Vec<OwnUpdate>,
+    /// The highest value that each counter has returned.
+    sums: Vec<i64>,
 }
 
 impl YcsbScenario {
@@ -125,6 +127,7 @@ impl YcsbScenario {
             next_time: start,
             next_record: 0,
             own_updates: Vec::new(),
+            sums: vec![0; workload.counter_count.into()],
         };
         scenario.next_record = scenario.count_records(start).saturating_sub(2);
         while scenario.get_insert_time(scenario.next_record) < start {
@@ -164,7 +167,12 @@ impl YcsbScenario {
     /// A read-modify-write counts as two operations, so arrivals are that much less frequent.
     fn get_arrival_ratio(&self) -> f64 {
         let mix = &self.mix;
-        mix.lookup_ratio + mix.update_ratio + mix.scan_ratio + mix.read_modify_write_ratio / 2.0
+        mix.lookup_ratio
+            + mix.update_ratio
+            + mix.scan_ratio
+            + mix.read_modify_write_ratio / 2.0
+            + mix.batch_ratio
+            + mix.increment_ratio
     }
 
     fn draw_arrival(&mut self) {
@@ -173,7 +181,7 @@ impl YcsbScenario {
         self.next_time += self.random.sample::<f64, _>(Exp1) / rate;
     }
 
-    fn draw_operation(&mut self) -> Operation {
+    fn draw_entry(&mut self) -> EntryId {
         let record = match self.mix.distribution {
             Distribution::Uniform => self.random.random_range(0..self.loaded_count),
             Distribution::Zipfian => self.random.sample(self.ranks) as u64 - 1,
@@ -181,9 +189,15 @@ impl YcsbScenario {
                 self.count_records(self.next_time) - self.random.sample(self.ranks) as u64
             }
         };
-        let (entry, version) = (self.get_entry(record), self.next_time);
+        self.get_entry(record)
+    }
+
+    fn draw_operation(&mut self) -> Operation {
+        let (entry, version) = (self.draw_entry(), self.next_time);
         let choice = self.random.random::<f64>() * self.get_arrival_ratio();
-        let YcsbMix { lookup_ratio, update_ratio, scan_ratio, .. } = self.mix;
+        let YcsbMix {
+            lookup_ratio, update_ratio, scan_ratio, batch_ratio, increment_ratio, ..
+        } = self.mix;
         if choice < lookup_ratio {
             Operation::Lookup { entry, is_miss: false }
         } else if choice < lookup_ratio + update_ratio {
@@ -200,6 +214,13 @@ impl YcsbScenario {
                 missing_count: page_limit,
                 page_count: 1,
             })
+        } else if choice < lookup_ratio + update_ratio + scan_ratio + batch_ratio {
+            let indexes = [entry.index, self.draw_entry().index];
+            Operation::Batch { depot: entry.depot, indexes, version }
+        } else if choice < lookup_ratio + update_ratio + scan_ratio + batch_ratio + increment_ratio
+        {
+            let counter = self.random.random_range(0..self.mix.counter_count);
+            Operation::Increment { counter, previous_sum: self.sums[usize::from(counter)] }
         } else {
             Operation::ReadModifyWrite { entry, version }
         }
@@ -298,6 +319,11 @@ impl Scenario for YcsbScenario {
                 step_start: view.settled_before,
             };
         }
+    }
+
+    fn record_sum(&mut self, counter: u16, sum: i64) {
+        let highest = &mut self.sums[usize::from(counter)];
+        *highest = sum.max(*highest);
     }
 
     /// A late update of another generator may have followed any own update of its step.

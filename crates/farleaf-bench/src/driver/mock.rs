@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use farleaf::{
-    Bytes, Cause, Completion, Condition, Entries, Error, KeyRange, Request, Response, Write,
+    BatchOutcome, Bytes, Cause, Completion, Condition, Entries, Error, KeyRange, Request, Response,
+    Write, parse_integer,
 };
 
 use super::Driver;
@@ -100,6 +101,12 @@ fn apply_write(
     write: Write,
     bug: Option<Bug>,
 ) -> Result<Response, Error> {
+    if let Condition::Increment(amount) = write.condition {
+        let sum = amount + map.get(&write.key).map_or(0, |value| parse_integer(value).unwrap());
+        let stored = if bug == Some(Bug::LostUpdate) { 0 } else { sum };
+        map.insert(write.key, stored.to_string().as_bytes().into());
+        return Ok(Response::Counter(sum));
+    }
     let existed = map.contains_key(&write.key);
     let (applied, losing_bug) = match write.condition {
         Condition::Absent => (!existed, Bug::LostInsert),
@@ -150,7 +157,14 @@ impl MockDriver {
                 let removed = map.extract_if((range.start, range.end), |_, _| true);
                 Response::Deleted(removed.count() as u64)
             }
-            Request::Batch(_) => unreachable!("no workload has batches"),
+            Request::Batch(batch) => {
+                let writes = batch.get_operations().iter().filter_map(|it| it.get_write().cloned());
+                let results = writes.map(|write| apply_write(map, write, bug).map(Ok));
+                Response::Batch(BatchOutcome {
+                    applied: true,
+                    results: results.collect::<Result<_, _>>()?,
+                })
+            }
             Request::Load(entries) => {
                 assert!(entries.iter().is_sorted_by(|left, right| left.0 < right.0));
                 map.extend(entries.iter().map(|(key, value)| (key.into(), value.into())));

@@ -8,7 +8,9 @@ use std::iter;
 use std::ops::Bound;
 
 use anyhow::Result;
-use farleaf::{Bytes, Cause, Completion, Condition, Entries, Error, Request, Response, Write};
+use farleaf::{
+    BatchOutcome, Bytes, Cause, Completion, Condition, Entries, Error, Request, Response, Write,
+};
 
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
 use crate::plan::Plan;
@@ -62,6 +64,8 @@ pub(super) enum Reply {
     Delete,
     Page,
     Count,
+    Sum,
+    Batch,
 }
 
 fn encode_bound<'a>(bound: &'a Bound<Bytes>, unbounded: &'a [u8]) -> [&'a [u8]; 2] {
@@ -107,6 +111,10 @@ impl Dialect for FarleafDialect {
                 .lookups
                 .choose_queue(lookups, COMMANDS_PER_CONNECTION)
                 .push_command(&[&[b"GET"], &[&key]], (tag, Reply::Value)),
+            Request::Write(Write { key, condition: Condition::Increment(_), .. }) => {
+                let writes = self.writes.choose_queue(writes, COMMANDS_PER_CONNECTION);
+                writes.push_command(&[&[b"INCR"], &[&key]], (tag, Reply::Sum));
+            }
             Request::Write(Write { key, value: None, .. }) => {
                 let writes = self.writes.choose_queue(writes, COMMANDS_PER_CONNECTION);
                 writes.push_command(&[&[b"DEL"], &[&key]], (tag, Reply::Delete));
@@ -137,7 +145,15 @@ impl Dialect for FarleafDialect {
                 let (min, max) = (encode_bound(&range.start, b"-"), encode_bound(&range.end, b"+"));
                 trims.push_command(&[&[b"DELRANGE"], &min, &max], (tag, Reply::Count));
             }
-            Request::Batch(_) => unreachable!("batches run through the library"),
+            Request::Batch(batch) => {
+                let mut words = vec![[&b"MSET"[..]]];
+                for write in batch.get_operations().iter().filter_map(|it| it.get_write()) {
+                    words.extend([[&write.key[..]], [write.value.as_deref().unwrap_or_default()]]);
+                }
+                let arguments = Vec::from_iter(words.iter().map(|word| &word[..]));
+                let writes = self.writes.choose_queue(writes, SCANS_PER_CONNECTION);
+                writes.push_command(&arguments, (tag, Reply::Batch));
+            }
             Request::Load(_) => unreachable!("a pool is loaded through the library"),
         }
     }
@@ -164,6 +180,10 @@ impl Dialect for FarleafDialect {
             (Reply::Delete, Element::Integer(count)) => Ok(create_written(true, count > 0)),
             (Reply::Page, Element::Array(2)) => Ok(decode_page(reader)?),
             (Reply::Count, Element::Integer(count)) => Ok(Response::Deleted(count)),
+            (Reply::Sum, Element::Integer(sum)) => Ok(Response::Counter(sum as i64)),
+            (Reply::Batch, Element::Status) => {
+                Ok(Response::Batch(BatchOutcome { applied: true, results: Vec::new() }))
+            }
             _ => return Err(DecodeError::Unexpected),
         };
         completions.push_back(Completion { tag, result, round_trips: 0 });

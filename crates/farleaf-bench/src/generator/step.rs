@@ -19,7 +19,7 @@ use crate::driver::{Driver, SERVED_COUNTER};
 use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Counters, Record, SecondRecord};
 use crate::request::{check_response, create_request};
-use crate::scenario::{Kind, Operation, Scan, WriteId};
+use crate::scenario::{EntryId, Kind, Operation, Scan, WriteId};
 use crate::trace::{Sample, TraceRecord};
 use crate::unfinished::StopPoint;
 use crate::view::{LogPosition, View, Violation};
@@ -489,8 +489,19 @@ impl<'a> StepRunner<'a> {
             own_writes: &self.generator.own_writes,
         };
         let scenario = &mut *self.generator.scenario;
-        if let Operation::Overwrite { entry, .. } = pending.operation {
-            scenario.record_overwrite(entry, &view, self.now);
+        match (&pending.operation, response) {
+            (&Operation::Overwrite { entry, .. }, _) => {
+                scenario.record_overwrite(entry, &view, self.now)
+            }
+            (&Operation::Batch { depot, indexes, .. }, _) => {
+                for index in indexes {
+                    scenario.record_overwrite(EntryId { depot, index }, &view, self.now);
+                }
+            }
+            (&Operation::Increment { counter, .. }, &Response::Counter(sum)) => {
+                scenario.record_sum(counter, sum)
+            }
+            _ => {}
         }
         let is_repeated = !self.repeated_tags.is_empty() && self.repeated_tags.remove(&tag);
         check_response(scenario, &mut pending.operation, is_repeated, response, &view)

@@ -23,6 +23,12 @@ pub(crate) struct YcsbMix {
     pub(crate) update_ratio: f64,
     pub(crate) scan_ratio: f64,
     pub(crate) read_modify_write_ratio: f64,
+    #[serde(default)]
+    pub(crate) batch_ratio: f64,
+    #[serde(default)]
+    pub(crate) increment_ratio: f64,
+    #[serde(default)]
+    pub(crate) counter_count: u16,
     pub(crate) distribution: Distribution,
     pub(crate) value_bytes: usize,
     pub(crate) scan_limit: u32,
@@ -48,11 +54,17 @@ impl YcsbMix {
             ("update_ratio", mix.update_ratio),
             ("scan_ratio", mix.scan_ratio),
             ("read_modify_write_ratio", mix.read_modify_write_ratio),
+            ("batch_ratio", mix.batch_ratio),
+            ("increment_ratio", mix.increment_ratio),
         ])?;
         ensure!(
+            mix.increment_ratio == 0.0 || mix.counter_count > 0,
+            "with increment_ratio, counter_count must be at least 1"
+        );
+        ensure!(
             mix.distribution != Distribution::Latest
-                || mix.update_ratio + mix.read_modify_write_ratio == 0.0,
-            "with distribution \"latest\", update_ratio and read_modify_write_ratio must be 0"
+                || mix.update_ratio + mix.read_modify_write_ratio + mix.batch_ratio == 0.0,
+            "with distribution \"latest\", update_ratio, read_modify_write_ratio and batch_ratio must be 0"
         );
         validate_range("value_bytes", mix.value_bytes, 16..=farleaf::MAX_VALUE_BYTES)?;
         validate_range("scan_limit", mix.scan_limit, 1..=10_000)?;
