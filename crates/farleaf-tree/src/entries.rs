@@ -30,6 +30,24 @@ pub(crate) fn append_leading(target: &mut Vec<u8>, source: &[u8], length: usize)
     }
 }
 
+/// Appends `source` to `target`. Two overlapping moves copy a short one faster than a call of `memcpy`.
+#[inline(always)]
+pub(crate) fn append_bytes(target: &mut Vec<u8>, source: &[u8]) {
+    #[inline(always)]
+    fn append_halves<const N: usize>(target: &mut Vec<u8>, source: &[u8]) {
+        let middle = target.len() + source.len() - N;
+        target.extend_from_slice(&source[..N]);
+        target.truncate(middle);
+        target.extend_from_slice(&source[source.len() - N..][..N]);
+    }
+    match source.len() {
+        0 => {}
+        8..16 => append_halves::<8>(target, source),
+        16..=32 => append_halves::<16>(target, source),
+        _ => target.extend_from_slice(source),
+    }
+}
+
 /// The position of one entry in the buffer. The value follows the key.
 #[derive(Clone, Copy, Debug)]
 struct Slot {
@@ -185,7 +203,7 @@ impl Entries {
     }
 
     /// Appends an entry whose key is `prefix` followed by `suffix`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push_stored(&mut self, prefix: &[u8], suffix: &[u8], value: StoredValue<'_>) {
         self.slots.push(Slot {
             offset: self.bytes.len().try_into().expect("Entries holds less than 4 GiB"),
@@ -193,9 +211,9 @@ impl Entries {
             value_length: value.bytes.len() as u32,
             is_reference: value.is_reference,
         });
-        self.bytes.extend_from_slice(prefix);
-        self.bytes.extend_from_slice(suffix);
-        self.bytes.extend_from_slice(value.bytes);
+        append_bytes(&mut self.bytes, prefix);
+        append_bytes(&mut self.bytes, suffix);
+        append_bytes(&mut self.bytes, value.bytes);
     }
 
     /// Appends the entries at `indexes` to `target`, without the first `prefix_length` bytes of their keys.
@@ -301,10 +319,20 @@ impl Entries {
         }
     }
 
+    /// Removes all entries, and keeps the buffers.
+    #[inline]
+    pub(crate) fn clear(&mut self) {
+        self.bytes.clear();
+        self.slots.clear();
+    }
+
     /// Applies `edits`, whose keys ascend, to ascending entries. Returns the lowest and the highest index
     /// of the new keys.
     pub(crate) fn apply_edits(&mut self, edits: &[Edit<'_>]) -> Option<RangeInclusive<usize>> {
-        let start = self.search_key(edits.first()?.key).unwrap_or_else(|index| index);
+        let Edit { key, value } = edits.first()?;
+        let start = self.search_key(key).unwrap_or_else(|index| index);
+        let entry_bytes = key.len() + value.map_or(0, |value| value.bytes.len());
+        self.bytes.reserve(edits.len() * entry_bytes.min(SHORT_BYTES) + SHORT_BYTES);
         let later = SmallVec::<[Slot; NEWEST_COUNT]>::from_slice(&self.slots[start..]);
         let (mut later, mut inserted) = (&later[..], None::<RangeInclusive<usize>>);
         self.slots.truncate(start);

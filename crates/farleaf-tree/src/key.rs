@@ -48,7 +48,7 @@ impl<'a> Probe<'a> {
     }
 
     /// Returns whether the position is left of a range that starts at `low`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_before(self, low: &[u8]) -> bool {
         !self.is_infinite() && self.is_before_ordering(compare_keys(self.key, low))
     }
@@ -60,7 +60,7 @@ impl<'a> Probe<'a> {
     }
 
     /// Returns whether the position is right of a range that ends at `high`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_after(self, high: &[u8]) -> bool {
         !high.is_empty() && !self.is_before(high)
     }
@@ -138,7 +138,7 @@ fn find_different_words(left: &[u8], right: &[u8]) -> (usize, u64, u64) {
 }
 
 /// Compares by unsigned bytes. For short keys this is faster than a call of `memcmp`.
-#[inline]
+#[inline(always)]
 pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
     let (_, left_word, right_word) = find_different_words(left, right);
     left_word.cmp(&right_word).then(left.len().cmp(&right.len()))

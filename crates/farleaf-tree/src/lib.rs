@@ -3,6 +3,7 @@
 //! An [`Engine`] is one worker of a compute server. It runs [`Request`]s on the nodes of a pool,
 //! and a driver, which is the TCP event loop or the simulator, moves its frames.
 
+mod action;
 mod admission;
 mod backlog;
 mod batch;

@@ -8,38 +8,26 @@ use std::time::Duration;
 use farleaf_fabric::LeaseId;
 use farleaf_pool::layout::Pointer;
 
-use crate::format::envelope::{Envelope, MAX_ENVELOPE_BYTES, push_batch_id, take_batch_id};
-use crate::format::varint::{push_string, push_varint, take_string, take_varint};
+use crate::action::{Action, KIND_MASK, MAX_FENCE_BYTES};
+use crate::format::envelope::MAX_ENVELOPE_BYTES;
+use crate::format::varint::{
+    push_signed, push_string, push_varint, take_signed, take_string, take_varint,
+};
 use crate::key::copy_bytes;
-use crate::operation::{Action, OperationResult, Redirect, Rejection};
-use crate::request::{BatchStep, Bytes, Condition, MAX_KEY_BYTES, MAX_VALUE_BYTES, Span, Write};
+use crate::operation::{OperationResult, Redirect, Rejection};
+use crate::request::{MAX_KEY_BYTES, Span};
 
 /// No message is longer, so more bytes than this that do not decode are invalid.
 pub(crate) const MAX_MESSAGE_BYTES: usize = MAX_ENVELOPE_BYTES + MAX_KEY_BYTES + 64;
-/// A fence can be one byte longer than a key.
-const MAX_FENCE_BYTES: usize = MAX_KEY_BYTES + 1;
 /// The lateness of one tick is a sum over the writes that one sender has pending.
 const MAX_LATENESS_MS: u64 = u32::MAX as u64;
 
-const KIND_MASK: u8 = 7;
-const WRITE: u8 = 0;
-const READ: u8 = 1;
+/// The kinds of the requests that are not an [`Action`].
 const RELEASE: u8 = 2;
 const ECHO: u8 = 3;
 const WITHDRAWAL: u8 = 4;
 const STATUS: u8 = 5;
-const READ_VALUE: u8 = 6;
 const RANGE_QUERY: u8 = 7;
-
-/// The kind of a write and the code of its condition. Those of format level 4 share the kind of `READ_VALUE`.
-const CONDITION_MASK: u8 = KIND_MASK | 3 << 3;
-const ALWAYS: u8 = WRITE;
-const ABSENT: u8 = WRITE | 1 << 3;
-const PRESENT: u8 = WRITE | 2 << 3;
-const EQUALS: u8 = WRITE | 3 << 3;
-const INCREMENT: u8 = READ_VALUE | 1 << 3;
-const PREPARE: u8 = READ_VALUE | 2 << 3;
-const REPLACE: u8 = READ_VALUE | 3 << 3;
 
 /// The kinds of an answer. The four before these are the flags of a write.
 const BLOCK: u8 = 4;
@@ -69,11 +57,8 @@ pub(crate) struct WorkerStatus {
 }
 
 /// A message to a holder.
-pub(crate) enum RequestMessage {
-    Operation {
-        action: Action,
-        is_redirected: bool,
-    },
+pub(crate) enum RequestMessage<'a> {
+    Operation(Action<'a>),
     /// Asks the receiver to unlock a node.
     Release(Pointer),
     /// The sender has seen this many more ticks.
@@ -82,7 +67,7 @@ pub(crate) enum RequestMessage {
     Withdrawal(u64),
     Status(WorkerStatus),
     /// Asks for the hot range that contains this key.
-    RangeQuery(Bytes),
+    RangeQuery(&'a [u8]),
 }
 
 /// A message from a holder.
@@ -101,82 +86,6 @@ pub(crate) enum AnswerMessage {
     Range(Box<Span>),
 }
 
-#[inline]
-pub(crate) fn encode_write(stream: &mut Vec<u8>, write: &Write, is_redirected: bool) {
-    let Write { key, value, condition, return_previous } = write;
-    let condition_code = match condition {
-        Condition::Always => ALWAYS,
-        Condition::Absent => ABSENT,
-        Condition::Present => PRESENT,
-        Condition::Equals(_) => EQUALS,
-        Condition::Increment(_) => INCREMENT,
-        Condition::BatchStep(BatchStep::Prepare) => PREPARE,
-        Condition::BatchStep(BatchStep::Replace { .. }) => REPLACE,
-    };
-    let flags = u8::from(value.is_some()) << 5
-        | u8::from(*return_previous) << 6
-        | u8::from(is_redirected) << 7;
-    stream.push(condition_code | flags);
-    push_string(stream, key);
-    if let Some(value) = value {
-        push_string(stream, value);
-    }
-    match *condition {
-        Condition::Equals(ref expected) => push_string(stream, expected),
-        Condition::Increment(amount) => push_signed(stream, amount),
-        Condition::BatchStep(BatchStep::Replace { id, is_committed, is_envelope }) => {
-            stream.push(u8::from(is_committed) | u8::from(is_envelope) << 1);
-            push_batch_id(stream, id);
-        }
-        _ => {}
-    }
-}
-
-#[inline]
-fn decode_write(tag: u8, stream: &mut &[u8]) -> Option<Write> {
-    let key = copy_bytes(take_string(stream)?);
-    let value = if tag >> 5 & 1 == 1 { Some(copy_bytes(take_string(stream)?)) } else { None };
-    let condition = match tag & CONDITION_MASK {
-        ALWAYS => Condition::Always,
-        ABSENT => Condition::Absent,
-        PRESENT => Condition::Present,
-        EQUALS => Condition::Equals(take_string(stream)?.into()),
-        INCREMENT => Condition::Increment(take_signed(stream)?),
-        PREPARE => Condition::BatchStep(BatchStep::Prepare),
-        _ => {
-            let (flags, id) = (*stream.split_off_first()?, take_batch_id(stream)?);
-            let (is_committed, is_envelope) = (flags & 1 != 0, flags & 2 != 0);
-            Condition::BatchStep(BatchStep::Replace { id, is_committed, is_envelope })
-        }
-    };
-    Some(Write { key, value, condition, return_previous: tag >> 6 & 1 == 1 })
-}
-
-#[inline]
-fn is_valid_write(write: &Write) -> bool {
-    let Condition::BatchStep(_) = write.condition else { return write.validate().is_ok() };
-    let value = write.value.as_deref().unwrap_or_default();
-    write.key.len() <= MAX_KEY_BYTES
-        && match write.stores_envelope() {
-            true => value.len() <= MAX_ENVELOPE_BYTES && Envelope::decode(value).is_some(),
-            false => value.len() <= MAX_VALUE_BYTES,
-        }
-}
-
-pub(crate) fn encode_action(stream: &mut Vec<u8>, action: &Action, is_redirected: bool) {
-    match action {
-        Action::Write(write) => encode_write(stream, write, is_redirected),
-        Action::Read { key, is_below, is_barrier } => {
-            stream.push(READ | u8::from(*is_below) << 3 | u8::from(*is_barrier) << 4);
-            push_string(stream, key);
-        }
-        Action::ReadValue(key) => {
-            stream.push(READ_VALUE);
-            push_string(stream, key);
-        }
-    }
-}
-
 fn push_numbers(stream: &mut Vec<u8>, tag: u8, numbers: &[u64]) {
     stream.push(tag);
     numbers.iter().for_each(|&number| push_varint(stream, number as usize));
@@ -184,15 +93,6 @@ fn push_numbers(stream: &mut Vec<u8>, tag: u8, numbers: &[u64]) {
 
 fn take_number(stream: &mut &[u8]) -> Option<u64> {
     take_varint(stream).map(|number| number as u64)
-}
-
-/// Appends `number` in the zigzag encoding.
-fn push_signed(stream: &mut Vec<u8>, number: i64) {
-    push_varint(stream, (number << 1 ^ number >> 63) as usize);
-}
-
-fn take_signed(stream: &mut &[u8]) -> Option<i64> {
-    take_number(stream).map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))
 }
 
 fn take_word(stream: &mut &[u8]) -> Option<u64> {
@@ -211,30 +111,25 @@ fn is_valid_span(Span { low, high }: &Span) -> bool {
     low.len().max(high.len()) <= MAX_FENCE_BYTES
 }
 
-impl RequestMessage {
+impl<'a> RequestMessage<'a> {
     /// Returns whether the fields of a decoded message are within their limits.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_valid(&self) -> bool {
         match self {
-            Self::Operation { action: Action::Write(write), .. } => is_valid_write(write),
-            Self::Operation {
-                action: Action::Read { key, .. } | Action::ReadValue(key), ..
-            }
-            | Self::RangeQuery(key) => key.len() <= MAX_FENCE_BYTES,
+            Self::Operation(action) => action.is_valid(),
+            Self::RangeQuery(key) => key.len() <= MAX_FENCE_BYTES,
             Self::Release(_) | Self::Echo(_) | Self::Withdrawal(_) | Self::Status(_) => true,
         }
     }
 
     pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
         match *self {
-            Self::Operation { ref action, is_redirected } => {
-                encode_action(stream, action, is_redirected)
-            }
+            Self::Operation(action) => action.encode(stream, false),
             Self::Release(pointer) => {
                 stream.push(RELEASE);
                 stream.extend(pointer.to_word().to_le_bytes());
             }
-            Self::RangeQuery(ref key) => {
+            Self::RangeQuery(key) => {
                 stream.push(RANGE_QUERY);
                 push_string(stream, key);
             }
@@ -249,37 +144,60 @@ impl RequestMessage {
 
     /// Removes the first message from `stream`. Returns `None` if it is incomplete, in which case the
     /// position of `stream` is unspecified.
-    #[inline]
-    pub(crate) fn decode(stream: &mut &[u8]) -> Option<Self> {
+    #[inline(always)]
+    pub(crate) fn decode(stream: &mut &'a [u8]) -> Option<Self> {
         let tag = *stream.split_off_first()?;
         let has_bit = |bit: u8| tag >> bit & 1 == 1;
         Some(match tag & KIND_MASK {
-            WRITE | READ_VALUE if tag & CONDITION_MASK != READ_VALUE => Self::Operation {
-                action: Action::Write(decode_write(tag, stream)?),
-                is_redirected: has_bit(7),
-            },
-            READ => {
-                let key = copy_bytes(take_string(stream)?);
-                // A reader that asks has failed to catch up, so the receiver takes the lock for it.
-                Self::Operation {
-                    action: Action::Read { key, is_below: has_bit(3), is_barrier: has_bit(4) },
-                    is_redirected: true,
-                }
-            }
-            READ_VALUE => Self::Operation {
-                action: Action::ReadValue(copy_bytes(take_string(stream)?)),
-                is_redirected: true,
-            },
             RELEASE => Self::Release(Pointer::from_word(take_word(stream)?)),
-            RANGE_QUERY => Self::RangeQuery(copy_bytes(take_string(stream)?)),
+            RANGE_QUERY => Self::RangeQuery(take_string(stream)?),
             ECHO => Self::Echo(take_number(stream)?),
             WITHDRAWAL => Self::Withdrawal(take_number(stream)?),
-            _ => Self::Status(WorkerStatus {
+            STATUS => Self::Status(WorkerStatus {
                 served_rate: take_number(stream)? as u32,
                 peak_delay: Duration::from_millis(take_number(stream)?),
                 has_proxy: has_bit(3),
             }),
+            _ => Self::Operation(Action::decode(tag, stream)?),
         })
+    }
+}
+
+/// Appends an [`AnswerMessage::Result`].
+#[inline(always)]
+pub(crate) fn encode_result(stream: &mut Vec<u8>, step: i64, result: &OperationResult) {
+    let mut successor_bytes = Vec::new();
+    let (kind, payload) = match result {
+        OperationResult::Written { applied, existed, previous } => {
+            (u8::from(*applied) | u8::from(*existed) << 1, previous.as_deref())
+        }
+        OperationResult::Sum(_) => (SUM, None),
+        OperationResult::Rejected(Rejection::Blocked) => (BLOCKED, None),
+        OperationResult::Rejected(Rejection::NotInteger) => (NOT_INTEGER, None),
+        OperationResult::Rejected(Rejection::Overflow) => (OVERFLOW, None),
+        OperationResult::Block(block) => (BLOCK, Some(&block[..])),
+        OperationResult::NoWritableNode => (NO_WRITABLE_NODE, None),
+        OperationResult::NodesClaimed => (NO_WRITABLE_NODE | NODES_CLAIMED, None),
+        OperationResult::Declined(Redirect::Lock) => (DECLINED, None),
+        OperationResult::Declined(Redirect::LockBelow(key)) => (DECLINED, Some(&key[..])),
+        OperationResult::Declined(Redirect::Retry) => (DECLINED | NAMES_HOLDER, None),
+        OperationResult::Declined(Redirect::Successor(successor)) => {
+            let (lease, span) = &**successor;
+            successor_bytes.extend(lease.0.to_le_bytes());
+            push_span(&mut successor_bytes, span);
+            (DECLINED | NAMES_HOLDER, Some(&successor_bytes[..]))
+        }
+    };
+    let short_step = (step.wrapping_sub(1) as u64).min(LONG_STEP.into()) as u8;
+    stream.push(kind | u8::from(payload.is_some()) << 4 | short_step << 5);
+    if short_step == LONG_STEP {
+        push_signed(stream, step);
+    }
+    if let OperationResult::Sum(sum) = *result {
+        push_signed(stream, sum);
+    }
+    if let Some(payload) = payload {
+        push_string(stream, payload);
     }
 }
 
@@ -301,53 +219,18 @@ impl AnswerMessage {
 
     #[inline]
     pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
-        let (step, result) = match *self {
-            Self::Result { sequence_step, ref result } => (sequence_step, result),
+        match *self {
+            Self::Result { sequence_step, ref result } => {
+                encode_result(stream, sequence_step, result)
+            }
             Self::Range(ref span) => {
                 stream.push(RANGE);
-                return push_span(stream, span);
+                push_span(stream, span);
             }
             Self::Tick { step, needs_echo, lateness_ms } => {
                 let tag = TICK | u8::from(needs_echo) << 3 | u8::from(lateness_ms > 0) << 4;
-                return push_numbers(
-                    stream,
-                    tag,
-                    &[step, lateness_ms][..1 + usize::from(lateness_ms > 0)],
-                );
+                push_numbers(stream, tag, &[step, lateness_ms][..1 + usize::from(lateness_ms > 0)]);
             }
-        };
-        let mut successor_bytes = Vec::new();
-        let (kind, payload) = match result {
-            OperationResult::Written { applied, existed, previous } => {
-                (u8::from(*applied) | u8::from(*existed) << 1, previous.as_deref())
-            }
-            OperationResult::Sum(_) => (SUM, None),
-            OperationResult::Rejected(Rejection::Blocked) => (BLOCKED, None),
-            OperationResult::Rejected(Rejection::NotInteger) => (NOT_INTEGER, None),
-            OperationResult::Rejected(Rejection::Overflow) => (OVERFLOW, None),
-            OperationResult::Block(block) => (BLOCK, Some(&block[..])),
-            OperationResult::NoWritableNode => (NO_WRITABLE_NODE, None),
-            OperationResult::NodesClaimed => (NO_WRITABLE_NODE | NODES_CLAIMED, None),
-            OperationResult::Declined(Redirect::Lock) => (DECLINED, None),
-            OperationResult::Declined(Redirect::LockBelow(key)) => (DECLINED, Some(&key[..])),
-            OperationResult::Declined(Redirect::Retry) => (DECLINED | NAMES_HOLDER, None),
-            OperationResult::Declined(Redirect::Successor(successor)) => {
-                let (lease, span) = &**successor;
-                successor_bytes.extend(lease.0.to_le_bytes());
-                push_span(&mut successor_bytes, span);
-                (DECLINED | NAMES_HOLDER, Some(&successor_bytes[..]))
-            }
-        };
-        let short_step = (step.wrapping_sub(1) as u64).min(LONG_STEP.into()) as u8;
-        stream.push(kind | u8::from(payload.is_some()) << 4 | short_step << 5);
-        if short_step == LONG_STEP {
-            push_signed(stream, step);
-        }
-        if let OperationResult::Sum(sum) = *result {
-            push_signed(stream, sum);
-        }
-        if let Some(payload) = payload {
-            push_string(stream, payload);
         }
     }
 

@@ -1,32 +1,21 @@
 //! A single-key operation on its way to the leaf that covers it.
 
 use std::cell::Cell;
+use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, LeaseId, Timestamp};
 use farleaf_pool::layout::Pointer;
 use futures::channel::oneshot;
+use smallvec::SmallVec;
 
+use crate::action::{Action, ActionHeader};
 use crate::context::Context;
-use crate::key::{Probe, copy_bytes};
+use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Error, Response, Span, Write};
+use crate::request::{Bytes, Error, Response, Span, WriteRef};
 use crate::write_order::WriteOrder;
-
-pub(crate) enum Action {
-    Write(Write),
-    /// Returns the block that covers a probe.
-    Read {
-        key: Bytes,
-        is_below: bool,
-        /// A write to the leaf that has returned before this read began must not follow it.
-        is_barrier: bool,
-    },
-    /// Returns the value of this key as the `previous` of a write that was not applied. A block would have
-    /// only the reference to a large value.
-    ReadValue(Bytes),
-}
 
 /// What the operations of another worker need to know about it.
 pub(crate) struct Sender {
@@ -51,14 +40,12 @@ pub(crate) struct Sender {
     pub(crate) lateness_ms: Cell<u64>,
 }
 
-/// The request of another worker.
+/// The requests of another worker that one poll has received.
 pub(crate) struct RemoteOrigin {
     pub(crate) sender: Rc<Sender>,
-    pub(crate) sequence: u64,
+    /// The sequence number of the first of them.
+    pub(crate) first_sequence: u64,
     pub(crate) received_at: Timestamp,
-    /// Another holder has named this worker as its successor, or the sender is slow. This worker then
-    /// locks the leaf if it must.
-    pub(crate) is_redirected: bool,
 }
 
 /// Who waits for the result.
@@ -69,22 +56,72 @@ pub(crate) enum Origin {
     Remote(RemoteOrigin),
 }
 
-pub(crate) struct Operation {
-    pub(crate) action: Action,
-    pub(crate) origin: Origin,
-    /// The stamp of [`WriteOrder`] at its arrival.
-    pub(crate) stamp: u64,
+/// Operations that have arrived together. An operation of this worker has an arrival of its own.
+pub(crate) struct Arrival {
+    messages: Vec<u8>,
+    states: OperationStates,
+    origin: Origin,
+    /// The stamp of [`WriteOrder`] at that time.
+    stamp: u64,
+    linked_leaf: Cell<Option<Pointer>>,
+}
+
+pub(crate) type OperationStates = SmallVec<[OperationState; 1]>;
+
+pub(crate) struct OperationState {
+    pub(crate) header: ActionHeader,
     /// How often the operation has been routed to the wrong leaf or declined.
-    pub(crate) retry_count: u8,
+    pub(crate) retry_count: Cell<u8>,
     /// The operation is not delegated: its worker takes the lock itself.
-    pub(crate) is_direct: bool,
+    pub(crate) is_direct: Cell<bool>,
     /// A failed holder may have written it to a backup. Whoever takes the lock next discards that,
     /// but the loss of the primary would publish it. So it can no longer fail as "not applied".
-    pub(crate) is_suspect: bool,
+    pub(crate) is_suspect: Cell<bool>,
     /// It has waited for its turn among the writes to its key.
-    pub(crate) was_parked: bool,
-    /// The leaf that left links have led it to.
-    pub(crate) linked_leaf: Option<Pointer>,
+    pub(crate) was_parked: Cell<bool>,
+    /// The code of its result, from its evaluation until its answer.
+    pub(crate) result_code: Cell<u32>,
+}
+
+/// The only reference to one operation of an [`Arrival`]. A holder moves each operation several times, and two
+/// words stay in registers.
+pub(crate) struct Operation {
+    arrival: Rc<Arrival>,
+    index: usize,
+}
+
+impl Deref for Operation {
+    type Target = OperationState;
+
+    #[inline(always)]
+    fn deref(&self) -> &OperationState {
+        &self.arrival.states[self.index]
+    }
+}
+
+impl OperationState {
+    #[inline(always)]
+    pub(crate) fn new(header: ActionHeader) -> Self {
+        let (retry_count, is_direct, is_suspect, was_parked, result_code) = Default::default();
+        Self { header, retry_count, is_direct, is_suspect, was_parked, result_code }
+    }
+}
+
+impl Arrival {
+    /// Creates the operations with `states`, whose headers refer to `messages`.
+    #[inline]
+    pub(crate) fn create_operations(
+        (messages, states): (Vec<u8>, OperationStates),
+        origin: Origin,
+        stamp: u64,
+    ) -> impl Iterator<Item = Operation> {
+        let arrival =
+            Rc::new(Self { messages, states, origin, stamp, linked_leaf: Cell::default() });
+        let count = arrival.states.len();
+        std::iter::repeat_n(arrival, count)
+            .enumerate()
+            .map(|(index, arrival)| Operation { arrival, index })
+    }
 }
 
 /// Why an operation needs another route.
@@ -154,31 +191,18 @@ pub(crate) enum Redirect {
     LockBelow(Bytes),
 }
 
-impl Action {
-    #[inline]
-    pub(crate) fn get_probe(&self) -> Probe<'_> {
-        match self {
-            Self::Write(write) => Probe::at(&write.key),
-            Self::Read { key, is_below, .. } => Probe { key, is_below: *is_below },
-            Self::ReadValue(key) => Probe::at(key),
-        }
-    }
-}
-
 impl Operation {
+    /// Creates an operation of this worker.
     #[inline]
-    pub(crate) fn new(action: Action, origin: Origin, stamp: u64) -> Self {
-        let (retry_count, is_direct, is_suspect, was_parked) = Default::default();
-        Self {
-            action,
-            origin,
-            stamp,
-            retry_count,
-            is_direct,
-            is_suspect,
-            was_parked,
-            linked_leaf: None,
-        }
+    pub(crate) fn new(action: Action<'_>, origin: Origin, stamp: u64) -> Self {
+        let mut messages = Vec::with_capacity(action.estimate_length());
+        action.encode(&mut messages, false);
+        let action =
+            Action::decode(messages[0], &mut &messages[1..]).expect("the message is whole");
+        let states = [OperationState::new(ActionHeader::new(action, &messages, 0))].into();
+        Arrival::create_operations((messages, states), origin, stamp)
+            .next()
+            .expect("there is one state")
     }
 
     /// Returns the operation of a write, with the current stamp of `order`, unless it has timed out.
@@ -189,15 +213,12 @@ impl Operation {
         order: &WriteOrder,
     ) -> Option<Self> {
         let write = context.worker.pending.get_write(id)?;
-        // The `clone` of a `SmallVec` copies byte by byte.
-        let (key, value) = (copy_bytes(&write.key), write.value.as_deref().map(copy_bytes));
-        let write = Write { key, value, condition: write.condition.clone(), ..*write };
-        Some(Self::new(Action::Write(write), Origin::Request(id), order.get_stamp()))
+        Some(Self::new(Action::Write(write.to_ref()), Origin::Request(id), order.get_stamp()))
     }
 
     /// Counts a retry, which is also a metric by its `cause`.
-    pub(crate) fn count_retry(&mut self, fabric: &Fabric, cause: RetryCause) {
-        self.retry_count = self.retry_count.saturating_add(1);
+    pub(crate) fn count_retry(&self, fabric: &Fabric, cause: RetryCause) {
+        self.retry_count.update(|count| count.saturating_add(1));
         match cause {
             RetryCause::StaleRoute => fabric.count_event("operation_misrouted"),
             RetryCause::Declined => fabric.count_event("operation_declined"),
@@ -205,19 +226,61 @@ impl Operation {
         }
     }
 
-    #[inline]
-    pub(crate) fn get_write(&self) -> Option<&Write> {
-        if let Action::Write(write) = &self.action { Some(write) } else { None }
+    #[inline(always)]
+    pub(crate) fn get_key(&self) -> &[u8] {
+        self.header.get_key(&self.arrival.messages)
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_probe(&self) -> Probe<'_> {
+        Probe { key: self.get_key(), is_below: self.header.is_below() }
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_action(&self) -> Action<'_> {
+        self.header.get_action(&self.arrival.messages)
+    }
+
+    pub(crate) fn get_write(&self) -> Option<WriteRef<'_>> {
+        if let Action::Write(write) = self.get_action() { Some(write) } else { None }
     }
 
     #[inline]
     pub(crate) fn is_write(&self) -> bool {
-        self.get_write().is_some()
+        self.header.is_write()
+    }
+
+    #[inline]
+    pub(crate) fn get_origin(&self) -> &Origin {
+        &self.arrival.origin
+    }
+
+    /// Returns the leaf that left links have led an operation of this worker to.
+    pub(crate) fn get_linked_leaf(&self) -> &Cell<Option<Pointer>> {
+        &self.arrival.linked_leaf
+    }
+
+    /// Returns the stamp of [`WriteOrder`] at its arrival.
+    #[inline]
+    pub(crate) fn get_stamp(&self) -> u64 {
+        self.arrival.stamp
     }
 
     #[inline]
     pub(crate) fn get_remote(&self) -> Option<&RemoteOrigin> {
-        if let Origin::Remote(remote) = &self.origin { Some(remote) } else { None }
+        if let Origin::Remote(remote) = self.get_origin() { Some(remote) } else { None }
+    }
+
+    /// Returns the sequence number of a remote operation, whose origin is `remote`.
+    #[inline]
+    pub(crate) fn get_sequence(&self, remote: &RemoteOrigin) -> u64 {
+        remote.first_sequence + self.index as u64
+    }
+
+    /// Returns whether this worker locks the leaf of a remote operation if it must: another holder has named
+    /// it as its successor, or the sender is slow.
+    pub(crate) fn is_redirected(&self) -> bool {
+        self.header.is_redirected() || self.get_slow_delay().is_some()
     }
 
     #[inline]
@@ -236,9 +299,9 @@ impl Operation {
     #[inline]
     #[must_use]
     pub(crate) fn set_may_apply(&self, context: &Context, may_apply: bool) -> bool {
-        match self.origin {
+        match *self.get_origin() {
             Origin::Request(id) => {
-                context.worker.pending.set_may_have_applied(id, may_apply || self.is_suspect)
+                context.worker.pending.set_may_have_applied(id, may_apply || self.is_suspect.get())
             }
             Origin::Reader(ref reader) if reader.is_canceled() => {
                 context.fabric.count_event("abandoned_read_dropped");
@@ -251,29 +314,41 @@ impl Operation {
 
     /// Records whether the commit of the operation waits for the transfer of large values.
     pub(crate) fn set_transferring(&self, context: &Context, is_transferring: bool) {
-        if let Origin::Request(id) = self.origin {
-            context.worker.pending.set_transferring(id, is_transferring && !self.is_suspect);
+        if let Origin::Request(id) = *self.get_origin() {
+            context.worker.pending.set_transferring(id, is_transferring && !self.is_suspect.get());
+        }
+    }
+
+    /// Passes `result` to the caller of an operation of this worker, unless it calls for a retry.
+    #[inline]
+    pub(crate) fn complete_locally(self, context: &Context, result: OperationResult) {
+        match *self.get_origin() {
+            Origin::Request(id) => complete_request(context, id, result),
+            _ => self.complete_read(result),
+        }
+    }
+
+    #[cold]
+    fn complete_read(self, result: OperationResult) {
+        let arrival = Rc::into_inner(self.arrival).expect("a local operation has its own arrival");
+        match (arrival.origin, result) {
+            (Origin::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
+            (Origin::ValueReader(reader), OperationResult::Written { previous, .. }) => {
+                _ = reader.send(previous)
+            }
+            // The reader goes on by itself.
+            (Origin::ValueReader(_), OperationResult::Rejected(Rejection::Blocked)) => {}
+            (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),
         }
     }
 }
 
-impl Origin {
-    /// Passes `result` to the caller of an operation of this worker, unless it calls for a retry.
-    #[inline]
-    pub(crate) fn complete_locally(self, context: &Context, result: OperationResult) {
-        match (self, result) {
-            (Self::Request(id), result) => match result.into_response() {
-                Ok(response) => context.worker.pending.complete(id, response, None),
-                Err(result) => handle_refusal(context, id, result),
-            },
-            (Self::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
-            (Self::ValueReader(reader), OperationResult::Written { previous, .. }) => {
-                _ = reader.send(previous)
-            }
-            // The reader goes on by itself.
-            (Self::ValueReader(_), OperationResult::Rejected(Rejection::Blocked)) => {}
-            (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),
-        }
+/// Passes `result` to the caller of the write `id`, unless it calls for a retry.
+#[inline]
+pub(crate) fn complete_request(context: &Context, id: RequestId, result: OperationResult) {
+    match result.into_response() {
+        Ok(response) => context.worker.pending.complete(id, response, None),
+        Err(result) => handle_refusal(context, id, result),
     }
 }
 

@@ -316,7 +316,7 @@ impl Inbox {
 
     /// Appends the bytes that `encode` produces to the answers for `sender`, which has `slot`. They
     /// follow every verb that has been posted to the home member.
-    #[inline]
+    #[inline(always)]
     pub fn send_answer(&self, slot: u32, sender: LeaseId, encode: impl FnOnce(&mut Vec<u8>)) {
         if let Some(Some(AnswerStream { lease, writer: Some(writer), .. })) =
             self.answers.borrow_mut().get_mut(slot as usize)

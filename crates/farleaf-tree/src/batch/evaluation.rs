@@ -73,7 +73,7 @@ pub(super) fn evaluate_batch(
                 outcome.results.push(Ok(Response::Value(current.map(copy_bytes))));
                 continue;
             };
-            let (effect, result) = apply_mutation(write, current, false, &arena);
+            let (effect, result) = apply_mutation(&write.to_ref(), current, false, &arena);
             outcome.results.push(result.into_response().expect("a plain value blocks no write"));
             if effect.is_applied() && matches!(operation, BatchOperation::Write(_)) {
                 let change = Change::Value(effect.get_value().map(copy_bytes));

@@ -11,13 +11,14 @@ use rustc_hash::FxHashMap;
 
 use super::hints::{Destination, Hints};
 use super::peer::{Peer, Sent};
+use crate::action::Action;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::lockstep::Lockstep;
-use crate::message::{
-    AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus, encode_action, encode_write,
+use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
+use crate::operation::{
+    Operation, OperationResult, Origin, Redirect, RetryCause, complete_request,
 };
-use crate::operation::{Operation, OperationResult, Origin, Redirect, RetryCause};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Cause, Span};
 use crate::write_order::WriteOrder;
@@ -114,7 +115,7 @@ impl Delegator {
         let span = Span { low, high: span.high.clone() };
         hints.add_hint(&span, holder, now, Timestamp(0));
         if !self.peers.borrow().get(&holder).is_some_and(|peer| peer.is_stalled(&self.session)) {
-            let query = RequestMessage::RangeQuery(span.low);
+            let query = RequestMessage::RangeQuery(&span.low);
             self.outbox.send_request(holder, 0, |stream| query.encode(stream));
         }
     }
@@ -144,8 +145,9 @@ impl Delegator {
         if pending.set_may_have_applied(id, true)
             && let Some(write) = pending.get_write(id)
         {
-            let offsets =
-                self.send_message(holder, peer, |it| encode_write(it, &write, is_redirected));
+            let offsets = self.send_message(holder, peer, |it| {
+                Action::Write(write.to_ref()).encode(it, is_redirected)
+            });
             peer.add_sent(Sent::Request(id), offsets, self.fabric.get_time());
         }
         true
@@ -165,9 +167,8 @@ impl Delegator {
         {
             peer.withheld.push(operation);
         } else if operation.set_may_apply(self, true) {
-            let offsets = self.send_message(holder, peer, |it| {
-                encode_action(it, &operation.action, is_redirected)
-            });
+            let offsets = self
+                .send_message(holder, peer, |it| operation.get_action().encode(it, is_redirected));
             peer.add_sent(Sent::Operation(Box::new(operation)), offsets, self.fabric.get_time());
         }
     }
@@ -262,8 +263,8 @@ impl Delegator {
             (sent, OperationResult::Declined(redirect)) => {
                 return self.handle_decline(holder, sent, redirect);
             }
-            (Sent::Request(id), result) => Origin::Request(id).complete_locally(self, result),
-            (Sent::Operation(operation), result) => operation.origin.complete_locally(self, result),
+            (Sent::Request(id), result) => complete_request(self, id, result),
+            (Sent::Operation(operation), result) => operation.complete_locally(self, result),
         }
         None
     }
@@ -271,8 +272,8 @@ impl Delegator {
     /// Returns the operation of `sent`, unless its request has timed out.
     #[cold]
     fn handle_decline(&self, holder: LeaseId, sent: Sent, redirect: Redirect) -> Option<Operation> {
-        let mut operation = self.restore_operation(sent)?;
-        let (probe, mut hints) = (operation.action.get_probe(), self.hints.borrow_mut());
+        let operation = self.restore_operation(sent)?;
+        let (probe, mut hints) = (operation.get_probe(), self.hints.borrow_mut());
         match redirect {
             Redirect::Retry => {}
             Redirect::Lock => hints.cut_hint(probe, holder, None),
@@ -308,8 +309,8 @@ impl Delegator {
         self.hints.borrow_mut().remove_holder(holder);
         self.worker.proxy.update(|proxy| proxy.filter(|&proxy| proxy != holder));
         for (sent, end_offset) in peer.take_unanswered() {
-            let Some(mut operation) = self.restore_operation(sent) else { continue };
-            match operation.origin {
+            let Some(operation) = self.restore_operation(sent) else { continue };
+            match *operation.get_origin() {
                 // A request that was consumed only in part has had no visible effect.
                 Origin::Request(id) if end_offset <= consumed_offset => {
                     self.fabric.count_event("holder_failed_after_reading");
@@ -317,7 +318,7 @@ impl Delegator {
                 }
                 _ => {
                     operation.count_retry(&self.fabric, RetryCause::HolderFailed);
-                    operation.is_suspect = !self.fabric.has_bug(SeededBug("trust-unmarked"));
+                    operation.is_suspect.set(!self.fabric.has_bug(SeededBug("trust-unmarked")));
                     retries.push(operation);
                 }
             }

@@ -54,7 +54,7 @@ impl ParkedWrites {
         stamp: u64,
         may_be_superseded: bool,
     ) {
-        debug_assert!(operation.stamp <= stamp && stamp <= self.order.get_stamp());
+        debug_assert!(operation.get_stamp() <= stamp && stamp <= self.order.get_stamp());
         self.responder.fabric.count_event("write_parked");
         operation.get_remote().inspect(|it| self.responder.request_echo(&it.sender, stamp));
         if may_be_superseded && operation.get_slow_delay().is_some() {
@@ -91,9 +91,10 @@ impl ParkedWrites {
                 .session
                 .is_overdue(parked.parked_at.max(received_at.unwrap_or_default()) + echo_time)
         };
-        let mut release = |operation, stamp| {
+        let mut release = |operation: Operation, stamp| {
             if has_echo(&operation, stamp) {
-                released.push(Operation { was_parked: true, ..operation });
+                operation.was_parked.set(true);
+                released.push(operation);
             } else {
                 responder.fabric.count_event("parked_write_declined");
                 responder.decline_operation(operation, Redirect::Retry);

@@ -7,9 +7,10 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 use farleaf_pool::Session;
 
+use crate::action::Action;
 use crate::format::block::Block;
 use crate::message::{RequestMessage, WorkerStatus};
-use crate::operation::{Action, Operation, OperationResult, Origin, Rejection};
+use crate::operation::{Operation, OperationResult, Origin, Rejection};
 use crate::pending::RequestId;
 
 /// An operation that awaits its answer.
@@ -23,7 +24,7 @@ impl Sent {
     fn get_request_id(&self) -> Option<RequestId> {
         match self {
             Self::Request(id) => Some(*id),
-            Self::Operation(operation) => match operation.origin {
+            Self::Operation(operation) => match *operation.get_origin() {
                 Origin::Request(id) => Some(id),
                 _ => None,
             },
@@ -34,7 +35,7 @@ impl Sent {
     #[inline]
     fn accepts_result(&self, result: &OperationResult, session: &Session) -> bool {
         let read = match self {
-            Self::Operation(operation) if !operation.is_write() => Some(&operation.action),
+            Self::Operation(operation) if !operation.is_write() => Some(operation.get_action()),
             _ => None,
         };
         match result {
@@ -47,10 +48,9 @@ impl Sent {
             | OperationResult::NoWritableNode
             | OperationResult::NodesClaimed => read.is_none(),
             OperationResult::Block(bytes) => {
-                let read = read.filter(|it| matches!(it, Action::Read { .. }));
-                read.zip(Block::parse(bytes)).is_some_and(|(action, block)| {
-                    block.is_excerpt_for(action.get_probe(), |node| session.has_node(node))
-                })
+                let Some(Action::Read { probe, .. }) = read else { return false };
+                Block::parse(bytes)
+                    .is_some_and(|block| block.is_excerpt_for(probe, |node| session.has_node(node)))
             }
         }
     }

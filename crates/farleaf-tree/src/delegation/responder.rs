@@ -9,18 +9,26 @@ use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
 use super::delegator::{MAX_BACKLOG_BYTES, MAX_EXPECTED_BYTES};
+use crate::action::ActionHeader;
 use crate::context::{Context, deref_to_context};
 use crate::delay::{MIN_SLOW_DELAY, SLOW_FACTOR, get_longest};
-use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
-use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
-use crate::request::{Bytes, Span};
+use crate::message::{
+    AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus, encode_result,
+};
+use crate::operation::{
+    Arrival, Operation, OperationResult, OperationState, OperationStates, Origin, Redirect,
+    RemoteOrigin, Sender,
+};
+use crate::request::Span;
 use crate::write_order::WriteOrder;
 
-/// What another worker has asked for.
-pub(crate) enum RemoteRequest {
-    Operation(Operation),
+/// The list of the operations of a chunk grows only if their messages are shorter than this.
+const TYPICAL_MESSAGE_BYTES: usize = 32;
+
+/// What another worker has asked for, besides operations.
+pub(crate) enum RemoteRequest<'a> {
     Release(Pointer),
-    RangeQuery(Rc<Sender>, Bytes),
+    RangeQuery(&'a Sender, &'a [u8]),
 }
 
 struct Client {
@@ -57,13 +65,14 @@ impl Responder {
         self.unanswered_count.get()
     }
 
-    /// Passes the whole requests in `bytes` to `handle`, and returns their length. They are from
-    /// `lease`, which has `slot`.
+    /// Appends the operations among the whole requests in `bytes` to `operations`, passes the other requests to `handle`,
+    /// and returns their length. They are from `lease`, which has `slot`.
     #[inline]
     pub(crate) fn decode_requests(
         &self,
         (slot, lease, bytes): (u32, LeaseId, &[u8]),
-        mut handle: impl FnMut(RemoteRequest),
+        operations: &mut Vec<Operation>,
+        handle: impl Fn(RemoteRequest<'_>),
     ) -> usize {
         let (mut clients, received_at) = (self.clients.borrow_mut(), self.fabric.get_time());
         let slot_count = clients.len().max(slot as usize + 1);
@@ -72,52 +81,40 @@ impl Responder {
         entry.take_if(|it| it.sender.lease != lease).inspect(|it| it.sender.has_ended.set(true));
         let client = entry.get_or_insert_with(|| self.create_client(slot, lease));
         client.sender.received_at.set(received_at);
-        let (mut rest, mut consumed_count, initial_count) = (bytes, 0, client.request_count);
+        let (sender, stamp) = (client.sender.clone(), self.order.get_stamp());
+        let (mut rest, mut consumed_count) = (bytes, 0);
+        let mut states = Vec::with_capacity(bytes.len() / TYPICAL_MESSAGE_BYTES);
         while let Some(message) = RequestMessage::decode(&mut rest) {
             if !message.is_valid() {
                 self.report_invalid_message(lease);
                 break;
             }
-            consumed_count = bytes.len() - rest.len();
+            let offset = std::mem::replace(&mut consumed_count, bytes.len() - rest.len());
             match message {
-                RequestMessage::Operation { action, is_redirected } => {
-                    let (sender, sequence) = (client.sender.clone(), client.request_count);
-                    client.request_count += 1;
-                    self.unanswered_count.update(|count| count + 1);
-                    let is_redirected = is_redirected || sender.slow_delay.get().is_some();
-                    let remote = RemoteOrigin { sender, sequence, received_at, is_redirected };
-                    let stamp = self.order.get_stamp();
-                    handle(RemoteRequest::Operation(Operation::new(
-                        action,
-                        Origin::Remote(remote),
-                        stamp,
-                    )));
+                RequestMessage::Operation(action) => {
+                    states.push(OperationState::new(ActionHeader::new(action, bytes, offset)))
                 }
                 RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
-                RequestMessage::RangeQuery(key) => {
-                    handle(RemoteRequest::RangeQuery(client.sender.clone(), key))
-                }
-                RequestMessage::Echo(step) => {
-                    client.sender.echo.update(|echo| echo.saturating_add(step))
-                }
-                RequestMessage::Withdrawal(end) => client.sender.first_sequence.set(end),
+                RequestMessage::RangeQuery(key) => handle(RemoteRequest::RangeQuery(&sender, key)),
+                RequestMessage::Echo(step) => sender.echo.update(|echo| echo.saturating_add(step)),
+                RequestMessage::Withdrawal(end) => sender.first_sequence.set(end),
                 RequestMessage::Status(status) => {
                     client.status = status;
-                    client
-                        .sender
-                        .slow_delay
-                        .set(self.is_slow(&status).then_some(status.peak_delay));
+                    sender.slow_delay.set(self.is_slow(&status).then_some(status.peak_delay));
                 }
             }
         }
         if bytes.len() - consumed_count > MAX_MESSAGE_BYTES {
             self.report_invalid_message(lease);
         }
-        if client.request_count > initial_count {
-            client.active_at = received_at;
-            self.update_statistics(|it| {
-                it.delegated_served += client.request_count - initial_count
-            });
+        if let count @ 1.. = states.len() {
+            let remote = RemoteOrigin { sender, first_sequence: client.request_count, received_at };
+            let contents = (bytes[..consumed_count].to_vec(), OperationStates::from_vec(states));
+            operations.extend(Arrival::create_operations(contents, Origin::Remote(remote), stamp));
+            (client.active_at, client.request_count) =
+                (received_at, client.request_count + count as u64);
+            self.unanswered_count.update(|unanswered_count| unanswered_count + count);
+            self.update_statistics(|statistics| statistics.delegated_served += count as u64);
         }
         consumed_count
     }
@@ -174,19 +171,20 @@ impl Responder {
         recent.map(|client| (client.sender.lease, client.status)).collect()
     }
 
-    /// Passes `result` to whoever waits for it.
-    #[inline]
-    pub(crate) fn deliver_result(&self, origin: Origin, result: OperationResult) {
-        let Origin::Remote(RemoteOrigin { sender, sequence, .. }) = origin else {
-            return origin.complete_locally(self, result);
+    /// Passes `result` to whoever waits for `operation`.
+    #[inline(always)]
+    pub(crate) fn deliver_result(&self, operation: Operation, result: OperationResult) {
+        let Some(remote) = operation.get_remote() else {
+            return operation.complete_locally(self, result);
         };
+        let (sender, sequence) = (&*remote.sender, operation.get_sequence(remote));
         self.unanswered_count.update(|count| count - 1);
         let sequence_step = sequence.wrapping_sub(sender.last_answered.replace(sequence)) as i64;
-        self.send_answer(&sender, |stream| {
+        self.send_answer(sender, |stream| {
             if stream.is_empty() {
-                self.encode_tick(&sender, stream, false);
+                self.encode_tick(sender, stream, false);
             }
-            AnswerMessage::Result { sequence_step, result }.encode(stream);
+            encode_result(stream, sequence_step, &result);
         });
     }
 
@@ -198,7 +196,7 @@ impl Responder {
 
     /// Returns a remote operation to its sender.
     pub(crate) fn decline_operation(&self, operation: Operation, redirect: Redirect) {
-        self.deliver_result(operation.origin, OperationResult::Declined(redirect));
+        self.deliver_result(operation, OperationResult::Declined(redirect));
     }
 
     /// Tells `sender` that this worker has the leaves of `span`.
@@ -219,7 +217,7 @@ impl Responder {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn send_answer(&self, sender: &Sender, encode: impl FnOnce(&mut Vec<u8>)) {
         if !sender.has_ended.get() {
             self.inbox.send_answer(sender.slot, sender.lease, encode);
@@ -241,26 +239,35 @@ impl Responder {
     /// can report that it was not applied.
     #[inline]
     pub(crate) fn is_stale(&self, operation: &Operation) -> bool {
-        self.is_older_or_abandoned(operation, self.worker.options.timeout / 2)
+        self.create_staleness_check()(operation)
     }
 
-    /// Returns whether a commit that has waited since it applied `operation` must be cancelled. That is
-    /// later than [`Responder::is_stale`], so the commit of the remaining operations has time to finish.
-    pub(crate) fn is_expired(&self, operation: &Operation) -> bool {
-        match operation.origin {
-            Origin::Request(id) => !self.worker.pending.is_pending(id),
-            _ => self.is_older_or_abandoned(operation, self.worker.options.timeout / 4 * 3),
-        }
-    }
-
+    /// Returns [`Responder::is_stale`] as of now, for many operations.
     #[inline]
-    fn is_older_or_abandoned(&self, operation: &Operation, max_age: Duration) -> bool {
-        operation.get_remote().is_some_and(
-            |RemoteOrigin { sender, sequence, received_at, .. }| {
-                sender.has_ended.get()
-                    || *sequence < sender.first_sequence.get()
-                    || self.fabric.get_time() > *received_at + max_age
-            },
-        )
+    pub(crate) fn create_staleness_check(&self) -> impl Fn(&Operation) -> bool + use<> {
+        self.create_age_check(self.worker.options.timeout / 2)
+    }
+
+    /// Returns whether a commit that has waited since it applied `operations` must be cancelled. That is
+    /// later than [`Responder::is_stale`], so the commit of the remaining operations has time to finish.
+    pub(crate) fn has_expired_operation(&self, operations: &[Operation]) -> bool {
+        let is_too_old = self.create_age_check(self.worker.options.timeout / 4 * 3);
+        operations.iter().any(|operation| match *operation.get_origin() {
+            Origin::Request(id) => !self.worker.pending.is_pending(id),
+            _ => is_too_old(operation),
+        })
+    }
+
+    /// Returns the check whether an operation is remote, and is abandoned or older than `max_age`.
+    #[inline]
+    fn create_age_check(&self, max_age: Duration) -> impl Fn(&Operation) -> bool + use<> {
+        let (now, max_age_ns) = (self.fabric.get_time(), (Timestamp(0) + max_age).0);
+        move |operation| {
+            operation.get_remote().is_some_and(|remote| {
+                remote.sender.has_ended.get()
+                    || operation.get_sequence(remote) < remote.sender.first_sequence.get()
+                    || now.0 - remote.received_at.0 > max_age_ns
+            })
+        }
     }
 }

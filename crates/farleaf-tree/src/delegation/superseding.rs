@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use rustc_hash::FxHashMap;
 
 use crate::operation::Operation;
-use crate::request::Condition;
+use crate::request::ConditionRef;
 
 /// The puts that wait for an echo or for such a write, by the bucket of their key. They block no other write.
 #[derive(Default)]
@@ -22,7 +22,8 @@ pub(crate) struct SlowPuts {
 /// Returns whether `operation` stores a value under a present key, whatever the current value is.
 pub(crate) fn is_overwrite(operation: &Operation) -> bool {
     operation.get_write().is_some_and(|write| {
-        write.value.is_some() && matches!(write.condition, Condition::Always | Condition::Present)
+        write.value.is_some()
+            && matches!(write.condition, ConditionRef::Always | ConditionRef::Present)
     })
 }
 
@@ -61,11 +62,11 @@ impl SlowPuts {
         // The stamp of `successor` must cover the put. And `successor` must have been pending after the put had
         // begun, or else it would take effect after a write that began after its return.
         let pending_tick =
-            successor.get_remote().map_or(successor.stamp, |it| it.sender.echo.get());
+            successor.get_remote().map_or(successor.get_stamp(), |it| it.sender.echo.get());
         let is_superseded = |(put, _): &(Operation, u64)| {
-            put.action.get_probe().key == successor.action.get_probe().key
-                && put.stamp <= successor.stamp
-                && put.stamp < pending_tick
+            put.get_key() == successor.get_key()
+                && put.get_stamp() <= successor.get_stamp()
+                && put.get_stamp() < pending_tick
                 && is_answerable(put)
         };
         let mut buckets = self.buckets.borrow_mut();

@@ -1,11 +1,14 @@
 //! Finding the blocks of ascending keys in the image of a locked leaf.
 
+use std::cmp::Ordering;
+
 use farleaf_fabric::prefetch;
 
+use super::block::EntryIterator;
 use super::image::Image;
 use super::layout::Layout;
 use crate::entries::StoredValue;
-use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
+use crate::key::{OPEN_RANGE_POSITION, Probe, compare_keys, interpolate};
 
 impl Layout {
     /// Returns the index of the block that probably covers `key`. It reads only the outer fences of a grid.
@@ -43,11 +46,20 @@ pub(crate) struct BlockCursor<'a> {
     image: &'a Image,
     /// The block of the previous key.
     index: Option<usize>,
+    /// The same for [`BlockCursor::find_value`].
+    position: Option<BlockRest<'a>>,
+}
+
+/// The entries of a block from the previous key on.
+struct BlockRest<'a> {
+    high: &'a [u8],
+    prefix_length: usize,
+    entries: EntryIterator<'a>,
 }
 
 impl<'a> BlockCursor<'a> {
     pub(crate) fn new(image: &'a Image) -> Self {
-        Self { image, index: None }
+        Self { image, index: None, position: None }
     }
 
     /// Returns the index of the block that covers `key`, which the leaf covers and no previous key exceeds.
@@ -65,9 +77,26 @@ impl<'a> BlockCursor<'a> {
     }
 
     /// Returns the value of `key`, on the conditions of [`BlockCursor::seek_block`].
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_value(&mut self, key: &[u8]) -> Option<StoredValue<'a>> {
-        let slot = self.image.layout.get_slot(self.seek_block(key));
-        self.image.get_block(slot).find_value(key)
+        if self.position.as_ref().is_none_or(|rest| Probe::at(key).is_after(rest.high)) {
+            let (layout, index) = (&self.image.layout, self.seek_block(key));
+            let block = self.image.get_block(layout.get_slot(index));
+            self.position = Some(BlockRest {
+                high: &layout.boundaries[index + 1].fence,
+                prefix_length: block.get_prefix_length(),
+                entries: block.iterate_entries(),
+            });
+        }
+        let BlockRest { prefix_length, entries, .. } = self.position.as_mut()?;
+        let suffix = &key[*prefix_length..];
+        loop {
+            let mut later = *entries;
+            let (other, value) = later.next()?;
+            match compare_keys(other, suffix) {
+                Ordering::Less => *entries = later,
+                ordering => return ordering.is_eq().then_some(value),
+            }
+        }
     }
 }

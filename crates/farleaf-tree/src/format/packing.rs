@@ -190,6 +190,24 @@ impl<'a> Packer<'a> {
         (start < end || is_empty_cell) && self.can_hold(start..end, [low, high], slot == 0)
     }
 
+    /// Returns an upper bound on how many of the adjacent entries at `indexes` one block holds. Without it, each
+    /// slot of a node that has overflowed would try all the entries that the earlier ones have left over.
+    #[inline]
+    fn bound_entry_count(&self, mut indexes: impl ExactSizeIterator<Item = usize>) -> usize {
+        let (entries, count) = (&self.node.entries, indexes.len());
+        let Some(first) = indexes.next().filter(|_| count > LEAF_BLOCK_ENTRIES.start + 1) else {
+            return count;
+        };
+        let (mut byte_count, mut held_count) = (entries.get_key_and_value(first).len(), 1);
+        let has_room = |&index: &usize| {
+            (byte_count, held_count) =
+                (byte_count + entries.get_key_and_value(index).len(), held_count + 1);
+            let prefix_length = count_common_bytes(entries.get_key(first), entries.get_key(index));
+            byte_count - held_count * prefix_length < self.geometry.get_stride()
+        };
+        1 + indexes.take_while(has_room).count()
+    }
+
     /// Returns indexes near those of `grid` with which every block fits its slot.
     fn fit_indexes(&self, grid: &Grid) -> Option<Indexes> {
         let (count, slot_count) = (self.node.entries.len(), grid.boundaries.len() - 1);
@@ -210,12 +228,11 @@ impl<'a> Packer<'a> {
             sizes.get_capacity(block, self.geometry)
         };
         let mut indexes = grid.balance_indexes(grid.boundaries.array_windows().map(get_capacity));
-        // An entry takes at least a byte. If one cell has all entries, each slot would otherwise try them all.
-        let (min_length, max_length) = (self.get_min_length(), self.geometry.get_stride());
+        let min_length = self.get_min_length();
         for slot in 0..slot_count - 1 {
             let (start, max_end) = (indexes[slot], count - min_length * (slot_count - 1 - slot));
             let end = indexes[slot + 1].max(start + min_length).min(max_end);
-            let mut ends = (start..end.min(start + max_length) + 1).rev();
+            let mut ends = (start..start + self.bound_entry_count(start..end) + 1).rev();
             let longer_end =
                 || Some(end + 1).filter(|&end| end <= max_end && fits(slot, start, end));
             indexes[slot + 1] = ends.find(|&end| fits(slot, start, end)).or_else(longer_end)?;
@@ -223,8 +240,8 @@ impl<'a> Packer<'a> {
         for slot in (0..slot_count).rev() {
             let (start, end) = (indexes[slot], indexes[slot + 1]);
             let max_start = if slot == 0 { 0 } else { end };
-            indexes[slot] = (start.max(end.saturating_sub(max_length))..=max_start)
-                .find(|&start| fits(slot, start, end))?;
+            let min_start = start.max(end - self.bound_entry_count((start..end).rev()));
+            indexes[slot] = (min_start..=max_start).find(|&start| fits(slot, start, end))?;
             if indexes[slot] == start {
                 break;
             }

@@ -1,86 +1,148 @@
-//! The edits of a leaf on a grid that overflow a block, which then passes entries to its neighbors.
+//! The edits that overflow a block, which then passes entries to its neighbors.
 //!
-//! The blocks whose ranges change are retired and written as one packet. The others stay as they are, unless
-//! they have edits.
+//! A leaf on a grid passes them to either side. A dense tail packs its last blocks again, and may add some. The
+//! blocks whose ranges change are retired and written as one packet. The others stay as they are, unless they
+//! have edits.
 
 use std::ops::Range;
 
-use super::cursor::BlockCursor;
 use super::difference::Difference;
-use super::edit::LeafEditor;
+use super::edit::{BlockEdits, EditBuffers, LeafEditor};
 use super::grid::Grid;
 use super::image::Image;
-use super::layout::Boundary;
+use super::layout::{Boundary, Layout};
 use super::node::Node;
 use super::packing::Packer;
-use crate::entries::{Edit, Entries};
-use crate::key::{Probe, copy_bytes};
+use crate::entries::Edit;
+use crate::key::{OPEN_RANGE_POSITION, compare_keys, copy_bytes, interpolate};
 
 /// Entries pass through at most this many blocks. A new layout also finds whether the leaf has become irregular.
 const MAX_DISTANCE: usize = 6;
 
 /// Adjacent blocks of a leaf, with their edits applied.
 struct Window {
-    first_slot: usize,
-    part: Node,
-    /// The boundaries with which every block fits its slot.
+    slots: Range<usize>,
+    /// The boundaries that replace those of `slots`, with which every block fits its slot.
     boundaries: Vec<Boundary>,
-    growth: isize,
+    /// The number of its entries before the edits.
+    initial_count: usize,
 }
 
 impl LeafEditor<'_> {
-    /// As [`LeafEditor::apply_edits`], for `edits` that overflow a block.
+    /// As [`LeafEditor::apply_edits`], for the edits of `blocks`, one of which overflows.
     pub(super) fn shift_entries(
         &mut self,
         image: &mut Image,
-        edits: &[Edit<'_>],
+        blocks: &[BlockEdits<'_>],
     ) -> Option<Difference> {
-        let Window { first_slot, part, boundaries, growth } = create_window(image, edits)?;
-        let entry_count = image.get_entry_count().strict_add_signed(growth);
+        (!image.layout.is_reversed).then_some(())?;
+        let part = &mut self.buffers.part;
+        let window = match is_near_low(&image.layout, blocks.last()?.edits.last()?.key) {
+            true => pack_tail(image, blocks, part),
+            false => balance_cells(image, blocks, part),
+        }?;
+        let entry_count = image.get_entry_count() + part.entries.len() - window.initial_count;
         self.max_entries.is_none_or(|max| entry_count <= max).then_some(())?;
-
-        let (mut difference, mut packet) = (Difference::default(), None::<Range<usize>>);
-        for (slot, [low, high]) in (first_slot..).zip(boundaries.array_windows()) {
-            if image.layout.get_fences(slot) != [&low.fence[..], &high.fence[..]] {
-                difference.retire_block(image, slot);
-                packet = Some(packet.map_or(slot, |it| it.start)..slot + 1);
-            }
-        }
-        let (slots, packet) = (first_slot..first_slot + boundaries.len() - 1, packet?);
-        let Image { bytes, layout, .. } = image;
-        layout.boundaries.splice(slots.start..=slots.end, boundaries);
-        let mut edits = edits;
-        for slot in slots {
-            let [_, high] = layout.get_fences(slot);
-            let edit_count =
-                edits.iter().take_while(|it| !Probe::at(it.key).is_after(high)).count();
-            edits = &edits[edit_count..];
-            if edit_count == 0 && !packet.contains(&slot) {
-                continue;
-            }
-            let indexes = [slot, slot + 1].map(|index| layout.boundaries[index].index);
-            let plan = layout.plan_block(&part, slot, indexes).expect("the block fits its slot");
-            let offset = layout.geometry.get_offset(slot);
-            self.buffer.clear();
-            plan.encode(self.checksum_key, self.pointer, offset, self.buffer);
-            let end = offset + self.buffer.len();
-            bytes.resize(bytes.len().max(end), 0);
-            bytes[offset..end].copy_from_slice(self.buffer);
-            let is_joined = packet.contains(&slot) && slot > packet.start;
-            difference.add_write(layout.geometry.get_offset(slot - usize::from(is_joined))..end);
-        }
-        layout.boundaries.last_mut()?.index = entry_count;
+        let difference = self.store_window(image, window, blocks);
+        image.layout.boundaries.last_mut()?.index = entry_count;
         Some(difference)
+    }
+
+    /// Replaces the blocks of `window` in `image`, as far as their ranges change or they are among `blocks`.
+    fn store_window(
+        &mut self,
+        image: &mut Image,
+        Window { slots, boundaries, .. }: Window,
+        blocks: &[BlockEdits<'_>],
+    ) -> Difference {
+        let (mut difference, new_end) = (Difference::default(), slots.start + boundaries.len() - 1);
+        let old_boundaries = &image.layout.boundaries[slots.start..=slots.end];
+        // A bit for each boundary of the window that stays, and then for each slot that keeps its range.
+        let mut kept_mask = 0_u64;
+        for (index, (old, new)) in old_boundaries.iter().zip(&boundaries).enumerate() {
+            kept_mask |= u64::from(compare_keys(&old.fence, &new.fence).is_eq()) << index;
+        }
+        let changed_mask = !(kept_mask & kept_mask >> 1) << slots.start;
+        let is_changed = |slot: &usize| changed_mask >> slot & 1 == 1;
+        slots.clone().filter(is_changed).for_each(|slot| difference.retire_block(image, slot));
+        let mut changed_slots = (slots.start..new_end).filter(is_changed);
+        let packet = changed_slots
+            .next()
+            .map_or(0..0, |first| first..changed_slots.next_back().unwrap_or(first) + 1);
+        let edited_mask = blocks.iter().fold(0_u64, |mask, block| mask | 1 << block.index);
+        image.layout.boundaries.splice(slots.start..=slots.end, boundaries);
+
+        let EditBuffers { bytes, part } = self.buffers;
+        for slot in slots.start..new_end {
+            let (layout, geometry) = (&image.layout, image.layout.geometry);
+            let offset = geometry.get_offset(slot);
+            if (changed_mask | edited_mask) >> slot & 1 == 1 {
+                let indexes = [layout.boundaries[slot].index, layout.boundaries[slot + 1].index];
+                let plan = layout.plan_block(part, slot, indexes).expect("the block fits its slot");
+                bytes.clear();
+                plan.encode(self.checksum_key, self.pointer, offset, bytes);
+                let end = image.store_block(slot, bytes).end;
+                let is_joined = packet.contains(&slot);
+                difference.add_write(
+                    if is_joined { geometry.get_offset(packet.start) } else { offset }..end,
+                );
+            }
+        }
+        difference
     }
 }
 
-/// Returns the blocks of `edits`, and as many on either side as lead to one that probably has room.
-fn find_slots(image: &Image, edits: &[Edit<'_>]) -> Option<Range<usize>> {
-    let (layout, mut cursor) = (&image.layout, BlockCursor::new(image));
+/// Returns whether a leaf that ends with `key` is the last of an ascending run.
+fn is_near_low(layout: &Layout, key: &[u8]) -> bool {
+    let [low, high] = [0, layout.get_block_count()].map(|index| &layout.boundaries[index].fence);
+    interpolate(key, low, high) < OPEN_RANGE_POSITION
+}
+
+/// Gives `part` the entries that `slots` have after the edits of `blocks`, and passes the number of entries below
+/// the end of each slot to `visit`. Returns the number of entries before the edits.
+#[inline(always)]
+fn merge_slots(
+    image: &Image,
+    (slots, blocks): (Range<usize>, &[BlockEdits<'_>]),
+    Node { entries, .. }: &mut Node,
+    mut visit: impl FnMut(usize, usize),
+) -> usize {
+    entries.clear();
+    let (mut blocks, mut initial_count) = (blocks.iter().peekable(), 0);
+    for index in slots {
+        let block = image.get_block(index);
+        let prefix = &image.layout.boundaries[index].fence[..block.get_prefix_length()];
+        let edits = blocks.next_if(|it| it.index == index).map_or(&[][..], |it| it.edits);
+        BlockEdits { index, edits }
+            .merge_entries(block, |suffix, value| entries.push_stored(prefix, suffix, value));
+        initial_count += block.get_entry_count();
+        visit(index, entries.len());
+    }
+    initial_count
+}
+
+/// Packs a dense tail from the first of `blocks` on. Returns `None` if the leaf is no such tail, or is full.
+fn pack_tail(image: &Image, blocks: &[BlockEdits<'_>], part: &mut Node) -> Option<Window> {
+    let (layout, block_count) = (&image.layout, image.layout.get_block_count());
+    // The last block has long keys, so it can have overflowed before the one below it was full.
+    let slots = blocks.first()?.index.min(block_count.saturating_sub(2))..block_count;
+    let slot_count = layout.geometry.count_tail_slots().saturating_sub(slots.start);
+    (!layout.is_irregular && slot_count > 0).then_some(())?;
+    let initial_count = merge_slots(image, (slots.clone(), blocks), part, |_, _| {});
+    is_near_low(layout, part.entries.get_last_key()?).then_some(())?;
+    [part.low, part.high] =
+        [slots.start, slots.end].map(|it| copy_bytes(&layout.boundaries[it].fence));
+    let boundaries = Packer::new(part, layout.geometry).list_dense_boundaries(slot_count).ok()?;
+    Some(Window { slots, boundaries, initial_count })
+}
+
+/// Returns the slots of `blocks`, and as many on either side as lead to one that probably has room.
+fn find_slots(image: &Image, blocks: &[BlockEdits<'_>]) -> Option<Range<usize>> {
+    let layout = &image.layout;
     let (block_count, stride) = (layout.get_block_count(), layout.geometry.get_stride());
-    (!layout.is_reversed && block_count == layout.geometry.get_slot_count()).then_some(())?;
-    let Edit { key, value } = edits.first()?;
-    let (first, last) = (cursor.seek_block(key), cursor.seek_block(edits.last()?.key));
+    (block_count == layout.geometry.get_slot_count()).then_some(())?;
+    let (first, last) = (blocks.first()?.index, blocks.last()?.index);
+    let Edit { key, value } = blocks[0].edits.first()?;
     let entry_bytes = key.len() + value.map_or(0, |value| value.bytes.len());
     let has_room = |slot: usize| {
         let block = image.get_block(slot);
@@ -95,25 +157,17 @@ fn find_slots(image: &Image, edits: &[Edit<'_>]) -> Option<Range<usize>> {
     (1..=MAX_DISTANCE).map(get_slots).find(ends_with_room).or(Some(get_slots(MAX_DISTANCE)))
 }
 
-/// Returns `None` if the leaf is not on a grid, or the blocks around `edits` have too little room.
-fn create_window(image: &Image, edits: &[Edit<'_>]) -> Option<Window> {
-    let slots = find_slots(image, edits)?;
-    let byte_count = slots.len() * image.layout.geometry.get_stride();
-    let mut entries = Entries::with_capacity(8 * slots.len(), 2 * byte_count);
-    image.copy_block_entries(slots.clone(), &mut entries);
-    let initial_count = entries.len();
-    entries.apply_edits(edits);
-    let growth = entries.len() as isize - initial_count as isize;
-
-    let (old, mut index) = (&image.layout.boundaries[slots.start..=slots.end], 0);
-    let mut boundaries = Vec::with_capacity(old.len());
-    boundaries.push(Boundary { fence: copy_bytes(&old[0].fence), index });
-    for Boundary { fence, .. } in &old[1..] {
-        let is_below = |&index: &usize| !Probe::at(entries.get_key(index)).is_after(fence);
-        index += (index..entries.len()).take_while(is_below).count();
-        boundaries.push(Boundary { fence: copy_bytes(fence), index });
-    }
-    let (part, mut grid) = (Node { entries, ..Node::default() }, Grid { boundaries });
-    Packer::new(&part, image.layout.geometry).move_boundaries(&mut grid)?;
-    Some(Window { first_slot: slots.start, part, boundaries: grid.boundaries, growth })
+/// Returns `None` if the leaf is not on a grid, or the blocks around `blocks` have too little room.
+fn balance_cells(image: &Image, blocks: &[BlockEdits<'_>], part: &mut Node) -> Option<Window> {
+    let slots = find_slots(image, blocks)?;
+    let copy_boundary = |number: usize, index| Boundary {
+        fence: copy_bytes(&image.layout.boundaries[number].fence),
+        index,
+    };
+    let mut grid = Grid { boundaries: Vec::with_capacity(slots.len() + 1) };
+    grid.boundaries.push(copy_boundary(slots.start, 0));
+    let add_boundary = |slot, end| grid.boundaries.push(copy_boundary(slot + 1, end));
+    let initial_count = merge_slots(image, (slots.clone(), blocks), part, add_boundary);
+    Packer::new(part, image.layout.geometry).move_boundaries(&mut grid)?;
+    Some(Window { slots, boundaries: grid.boundaries, initial_count })
 }

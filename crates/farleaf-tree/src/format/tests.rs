@@ -464,9 +464,9 @@ fn edits_of_a_growing_run_keep_the_image_whole() {
             let mut merged = old.entries.clone();
             merged.apply_edits(&edits);
             assert_eq!(merged, leaf.entries);
-            let buffer = &mut Vec::new();
+            let buffers = &mut Default::default();
             let mut editor =
-                LeafEditor { checksum_key: &KEY, pointer: POINTER, max_entries: None, buffer };
+                LeafEditor { checksum_key: &KEY, pointer: POINTER, max_entries: None, buffers };
             let mut difference = editor.apply_edits(&mut image, &edits);
             let expected = if difference.is_some() { &leaf } else { &old };
             assert_eq!(image.decode_entries(), expected.entries);
@@ -513,9 +513,9 @@ fn late_inserts_shift_entries_to_neighbor_blocks() {
             let value = Some(StoredValue::from_inline(&[9; 16]));
             let edits: Vec<_> = keys.iter().map(|key| Edit { key, value }).collect();
             leaf.entries.apply_edits(&edits);
-            let buffer = &mut Vec::new();
+            let buffers = &mut Default::default();
             let mut editor =
-                LeafEditor { checksum_key: &KEY, pointer: POINTER, max_entries: None, buffer };
+                LeafEditor { checksum_key: &KEY, pointer: POINTER, max_entries: None, buffers };
             let Some(difference) = editor.apply_edits(&mut image, &edits) else {
                 assert_eq!(image.decode_entries(), old.entries);
                 (image, layout_count) = (encode_image(&leaf), layout_count + 1);

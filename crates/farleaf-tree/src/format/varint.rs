@@ -15,7 +15,7 @@ pub(crate) fn push_varint(buffer: &mut Vec<u8>, mut value: usize) {
     buffer.push(value as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
     let first = *bytes.split_off_first()?;
     if first < 0x80 {
@@ -32,13 +32,23 @@ pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
     None
 }
 
+/// Appends `number` in the zigzag encoding.
+pub(crate) fn push_signed(buffer: &mut Vec<u8>, number: i64) {
+    push_varint(buffer, (number << 1 ^ number >> 63) as usize);
+}
+
+#[inline]
+pub(crate) fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
+    take_varint(bytes).map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))
+}
+
 #[inline]
 pub(crate) fn push_string(buffer: &mut Vec<u8>, string: &[u8]) {
     push_varint(buffer, string.len());
     buffer.extend_from_slice(string);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn take_string<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_varint(bytes)?;
     bytes.split_off(..length)

@@ -147,7 +147,7 @@ impl Guard {
             checksum_key: table.session.get_checksum_key(),
             pointer: state.pointer,
             max_entries: table.worker.options.max_node_entries,
-            buffer: &mut table.edit_buffer.borrow_mut(),
+            buffers: &mut table.edit_buffers.borrow_mut(),
         };
         let difference = editor.apply_edits(&mut locked.image, edits)?;
         locked.discard_entries();

@@ -32,11 +32,12 @@ pub(crate) use self::wait::{COMMIT_ROUND_TRIPS, LockWaiter};
 use crate::admission::Admission;
 use crate::compaction_queue::CompactionQueue;
 use crate::context::{Context, deref_to_context};
+use crate::format::edit::EditBuffers;
 use crate::format::geometry::HEADER_BYTES;
 use crate::format::image::Image;
 use crate::format::node::Node;
 use crate::key::Probe;
-use crate::range_map::{PREFETCH_GROUP, RangeMap};
+use crate::range_map::RangeMap;
 use crate::request::{Bytes, Span};
 use crate::write_order::WriteOrder;
 
@@ -80,7 +81,7 @@ pub(crate) struct LockTable {
     expiry_added: Notify,
     /// When leaves were last released to make room.
     evicted_at: Cell<Timestamp>,
-    edit_buffer: RefCell<Vec<u8>>,
+    edit_buffers: RefCell<EditBuffers>,
 }
 
 deref_to_context!(LockTable);
@@ -104,7 +105,7 @@ impl LockTable {
             expiries: RefCell::default(),
             expiry_added: Notify::default(),
             evicted_at: Cell::default(),
-            edit_buffer: RefCell::default(),
+            edit_buffers: RefCell::default(),
         });
         table.spawner.spawn(table.clone().release_idle_nodes());
         table
@@ -136,19 +137,6 @@ impl LockTable {
         let leaves = self.leaves.borrow();
         let state = leaves.find(probe)?;
         state.starts_below(probe).then(|| state.clone())
-    }
-
-    /// Returns for each of `probes` the only leaf that [`LockTable::find_held_leaf`] can return, which is
-    /// the case if it [starts below](NodeLockState::starts_below) the probe. Their cache misses overlap.
-    #[inline]
-    pub(crate) fn find_candidate_leaves(
-        &self,
-        probes: &[Probe<'_>],
-    ) -> [Option<Rc<NodeLockState>>; PREFETCH_GROUP] {
-        let leaves = self.leaves.borrow();
-        let states = leaves.seek_group(probes).map(|cursor| Some(leaves.get(cursor?)));
-        states.iter().flatten().for_each(|&state| farleaf_fabric::prefetch(&**state));
-        states.map(Option::<&Rc<_>>::cloned)
     }
 
     /// Returns the low fence of the first locked leaf that is right of `probe`.

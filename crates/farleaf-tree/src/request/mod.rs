@@ -13,7 +13,7 @@ pub use self::error::{
 };
 use self::error::{check_key, check_value};
 pub use self::response::{BatchOutcome, Response};
-pub(crate) use self::write::{BatchId, BatchStep};
+pub(crate) use self::write::{BatchId, BatchStep, ConditionRef, WriteRef};
 pub use self::write::{Condition, Write};
 use crate::entries::Entries;
 pub use crate::key::Bytes;

@@ -83,38 +83,91 @@ impl Write {
         Self { key, value: Some(Bytes::new()), condition, return_previous: false }
     }
 
-    /// Returns whether its value is an envelope.
-    #[inline]
-    pub(crate) fn stores_envelope(&self) -> bool {
-        matches!(
-            self.condition,
-            Condition::BatchStep(BatchStep::Prepare | BatchStep::Replace { is_envelope: true, .. })
-        )
-    }
-
-    /// Returns whether it replaces an envelope with a plain value, which a full pool must not refuse.
-    #[inline]
-    pub(crate) fn removes_envelope(&self) -> bool {
-        matches!(
-            self.condition,
-            Condition::BatchStep(BatchStep::Replace { is_envelope: false, .. })
-        )
+    #[inline(always)]
+    pub(crate) fn to_ref(&self) -> WriteRef<'_> {
+        let condition = match self.condition {
+            Condition::Always => ConditionRef::Always,
+            Condition::Absent => ConditionRef::Absent,
+            Condition::Present => ConditionRef::Present,
+            Condition::Equals(ref expected) => ConditionRef::Equals(expected),
+            Condition::Increment(amount) => ConditionRef::Increment(amount),
+            Condition::BatchStep(step) => ConditionRef::BatchStep(step),
+        };
+        let Self { ref key, ref value, return_previous, .. } = *self;
+        WriteRef { key, value: value.as_deref(), condition, return_previous }
     }
 
     #[inline]
     pub(crate) fn validate(&self) -> Result<(), Error> {
-        check_key(&self.key)?;
-        match &self.condition {
-            Condition::Always | Condition::Absent | Condition::Present => {}
-            Condition::Equals(expected) => check_value(expected)?,
-            Condition::Increment(_) if self.value.as_deref() == Some(&[]) => {}
-            Condition::Increment(_) => {
+        self.to_ref().validate()
+    }
+}
+
+/// A [`Condition`] that borrows its bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ConditionRef<'a> {
+    Always,
+    Absent,
+    Present,
+    Equals(&'a [u8]),
+    Increment(i64),
+    BatchStep(BatchStep),
+}
+
+/// A [`Write`] that borrows its bytes, from a request or from a message.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WriteRef<'a> {
+    pub(crate) key: &'a [u8],
+    pub(crate) value: Option<&'a [u8]>,
+    pub(crate) condition: ConditionRef<'a>,
+    pub(crate) return_previous: bool,
+}
+
+impl WriteRef<'_> {
+    /// Returns whether its result depends on the current value, and not only on its presence.
+    #[inline(always)]
+    pub(crate) fn needs_value(&self) -> bool {
+        self.return_previous
+            || !matches!(
+                self.condition,
+                ConditionRef::Always | ConditionRef::Absent | ConditionRef::Present
+            )
+    }
+
+    /// Returns whether its value is an envelope.
+    #[inline(always)]
+    pub(crate) fn stores_envelope(&self) -> bool {
+        matches!(
+            self.condition,
+            ConditionRef::BatchStep(
+                BatchStep::Prepare | BatchStep::Replace { is_envelope: true, .. }
+            )
+        )
+    }
+
+    /// Returns whether it replaces an envelope with a plain value, which a full pool must not refuse.
+    #[inline(always)]
+    pub(crate) fn removes_envelope(&self) -> bool {
+        matches!(
+            self.condition,
+            ConditionRef::BatchStep(BatchStep::Replace { is_envelope: false, .. })
+        )
+    }
+
+    #[inline(always)]
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        check_key(self.key)?;
+        match self.condition {
+            ConditionRef::Always | ConditionRef::Absent | ConditionRef::Present => {}
+            ConditionRef::Equals(expected) => check_value(expected)?,
+            ConditionRef::Increment(_) if self.value == Some(&[]) => {}
+            ConditionRef::Increment(_) => {
                 return Err(Error::InvalidRequest("the value of an increment is not empty"));
             }
-            Condition::BatchStep(_) => {
+            ConditionRef::BatchStep(_) => {
                 return Err(Error::InvalidRequest("only the engine creates the steps of a batch"));
             }
         }
-        self.value.as_deref().map_or(Ok(()), check_value)
+        self.value.map_or(Ok(()), check_value)
     }
 }

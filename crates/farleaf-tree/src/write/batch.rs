@@ -1,7 +1,6 @@
 //! One batch of operations on a locked leaf: it is evaluated, committed and answered together.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use bumpalo::Bump;
 use farleaf_fabric::{SeededBug, Ticket, Timestamp};
@@ -9,20 +8,21 @@ use farleaf_pool::{Inbox, NoWritableNode, Priority};
 
 use super::evaluation::{Evaluation, LeafChanges};
 use super::large_values::{LargeValues, Reference};
+use super::results::ResultTable;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{ParkedWrites, Responder};
 use crate::entries::Edit;
 use crate::format::image::Difference;
 use crate::format::split::SplitHint;
 use crate::locks::{Guard, HotRange};
-use crate::operation::{Operation, OperationResult};
+use crate::operation::{Operation, Sender};
 use crate::structure::{Change, PostedCommit, Structure};
 
 /// Operations that have been evaluated, and their results.
 #[must_use]
 pub(super) struct Batch {
     operations: Vec<Operation>,
-    results: Vec<OperationResult>,
+    results: ResultTable,
     remote_count: usize,
 }
 
@@ -62,7 +62,7 @@ pub(super) struct BatchCommitter {
 deref_to_context!(BatchCommitter);
 
 impl BatchCommitter {
-    /// Evaluates `operations`, which `guard` covers, and applies their edits to the local copy of the leaf.
+    /// Evaluates `operations`, which are sorted and which `guard` covers, and applies their edits to the local copy of the leaf.
     /// `transfers` are their large values, if they have needed any.
     #[inline]
     pub(super) fn stage_batch(
@@ -76,14 +76,14 @@ impl BatchCommitter {
         let (references, large_values) = transfers.unwrap_or_default();
         let (arena, values) = (Bump::new(), (&references[..], &large_values));
         let mut evaluation = Evaluation::default();
-        let mut results = self.evaluate_batch(guard, &operations, values, &arena, &mut evaluation);
-        let Evaluation { edits, changes, regrouping, .. } = &mut evaluation;
+        self.evaluate_batch(guard, &operations, values, &arena, &mut evaluation);
+        let Evaluation { edits, changes, regrouping, results, .. } = &mut evaluation;
         HotRange::record_inserts(guard, edits, changes.insert_count, self.fabric.get_time());
         guard.get_state().freed_bytes.update(|count| count + changes.freed_bytes);
         let staging = stage_edits(guard, edits, std::mem::take(changes), may_edit_blocks);
-        let regrouping = std::mem::take(regrouping);
+        let (regrouping, results) = (std::mem::take(regrouping), std::mem::take(results));
         drop(evaluation);
-        self.regroup_batch(&mut operations, &mut results, regrouping);
+        self.regroup_batch(&mut operations, regrouping);
         let remote_count = self.record_senders(guard, &operations);
         (Batch { operations, results, remote_count }, staging)
     }
@@ -92,19 +92,22 @@ impl BatchCommitter {
     /// or declined does not count, or a handoff would lead to the next one.
     #[inline]
     fn record_senders(&self, guard: &Guard, operations: &[Operation]) -> usize {
-        let now = self.fabric.get_time();
-        let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
-        if guard.get_state().is_cached(now) {
-            self.record_lateness(operations, guard.get_state().get_lateness(now));
-        }
-        if let Some(range) = &*guard.get_state().hot_range.borrow() {
-            let now = self.fabric.get_time();
-            if let Some(position) = guard.get_state().get_position(now) {
-                let mut lag = range.lag.borrow_mut();
-                for write in operations.iter().filter(|it| it.is_write()) {
-                    lag.record_write(write.get_remote().map(|it| it.sender.slot), position, now);
-                }
+        let (now, state) = (self.fabric.get_time(), guard.get_state());
+        let lateness_ms = state.is_cached(now).then(|| state.get_lateness(now).as_millis() as u64);
+        let (range, position) = (state.hot_range.borrow(), state.get_position(now));
+        let mut lag = range.as_ref().map(|range| range.lag.borrow_mut()).zip(position);
+        let mut remote_count = 0;
+        for operation in operations {
+            let sender = operation.get_remote().map(|remote| &*remote.sender);
+            remote_count += usize::from(sender.is_some());
+            if let Some(lateness_ms) = lateness_ms {
+                self.record_lateness(sender, lateness_ms);
             }
+            if let Some((lag, position)) = lag.as_mut().filter(|_| operation.is_write()) {
+                lag.record_write(sender.map(|sender| sender.slot), *position, now);
+            }
+        }
+        if let Some(range) = &*range {
             let local_count = operations.len() - remote_count;
             range.operation_counts.update(|[local, remote]| {
                 [local + local_count as u32, remote + remote_count as u32]
@@ -139,7 +142,7 @@ impl BatchCommitter {
         // No operation was stale at `taken_at`, so only a wait needs this check.
         let should_cancel = &|| {
             self.fabric.get_time() > taken_at
-                && batch.operations.iter().any(|it| self.responder.is_expired(it))
+                && self.responder.has_expired_operation(&batch.operations)
         };
         let commit = match staging {
             Staging::Unchanged if batch.operations.is_empty() => Ok(Some(PostedCommit::default())),
@@ -213,15 +216,8 @@ impl BatchCommitter {
         let frame_count = u64::from(frame_count) + u64::from(!is_answered_now);
         self.update_statistics(|it| it.delegated_frames += frame_count * batch.remote_count as u64);
         if is_answered_now && batch.remote_count > 0 {
-            let (operations, results) =
-                (std::mem::take(&mut batch.operations), std::mem::take(&mut batch.results));
-            for (operation, result) in operations.into_iter().zip(results) {
-                if operation.is_remote() {
-                    self.responder.deliver_result(operation.origin, result);
-                } else {
-                    batch.operations.push(operation);
-                    batch.results.push(result);
-                }
+            for operation in batch.operations.extract_if(.., |it| it.is_remote()) {
+                batch.results.deliver_result(&self.responder, operation);
             }
         }
     }
@@ -234,23 +230,21 @@ impl BatchCommitter {
 
     /// Delivers the remaining results of `batch`, whose commit is published.
     #[inline]
-    pub(super) fn deliver_results(&self, Batch { operations, results, .. }: Batch) {
-        for (operation, result) in operations.into_iter().zip(results) {
-            self.responder.deliver_result(operation.origin, result);
+    pub(super) fn deliver_results(&self, Batch { operations, mut results, .. }: Batch) {
+        for operation in operations {
+            results.deliver_result(&self.responder, operation);
         }
     }
 
-    /// Tells the [`Lockstep`](crate::lockstep::Lockstep) of the worker of each operation about `lateness`.
-    fn record_lateness(&self, operations: &[Operation], lateness: Duration) {
-        let (lockstep, lateness_ms) =
-            (&self.structure.admission.lockstep, lateness.as_millis() as u64);
-        for operation in operations {
-            match operation.get_remote() {
-                Some(remote) => remote.sender.lateness_ms.update(|sum| sum + lateness_ms),
-                None => {
-                    lockstep.record_answer();
-                    lockstep.record_lateness(lateness_ms);
-                }
+    /// Tells the [`Lockstep`](crate::lockstep::Lockstep) of `sender`, or else of this worker, how late a write is.
+    #[inline]
+    fn record_lateness(&self, sender: Option<&Sender>, lateness_ms: u64) {
+        let lockstep = &self.structure.admission.lockstep;
+        match sender {
+            Some(sender) => sender.lateness_ms.update(|sum| sum + lateness_ms),
+            None => {
+                lockstep.record_answer();
+                lockstep.record_lateness(lateness_ms);
             }
         }
     }

@@ -28,10 +28,10 @@ use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::format::view::View;
 use crate::key::Probe;
 use crate::locks::{COMMIT_ROUND_TRIPS, LocalLatch, NodeLockState};
-use crate::operation::{Operation, OperationResult, Origin};
+use crate::operation::{Operation, OperationResult, Origin, complete_request};
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
-use crate::request::Write;
+use crate::request::{Write, WriteRef};
 use crate::routes::window::Window;
 use crate::structure::Structure;
 
@@ -98,8 +98,8 @@ impl BlockWriter {
     }
 
     #[inline]
-    pub(super) fn accepts_write(&self, write: &Write) -> bool {
-        write.value.as_ref().is_none_or(|value| value.len() <= MAX_INLINE_BYTES)
+    pub(super) fn accepts_write(&self, write: WriteRef<'_>) -> bool {
+        write.value.is_none_or(|value| value.len() <= MAX_INLINE_BYTES)
     }
 
     /// Queues a write for [`BlockWriter::start_writes`].
@@ -132,12 +132,14 @@ impl BlockWriter {
     /// Starts `operation` on the leaf `pointer` after its first detour, such as a cache miss or an outdated
     /// hint. Returns `false` if it needs the combiner.
     pub(super) fn start_rerouted(&self, operation: &Operation, pointer: Pointer) -> bool {
-        let (Origin::Request(id), Some(write)) = (&operation.origin, operation.get_write()) else {
+        let (Origin::Request(id), Some(write)) = (operation.get_origin(), operation.get_write())
+        else {
             return false;
         };
-        let request = RoutedRequest { id: *id, retry_count: operation.retry_count, busy_count: 0 };
+        let request =
+            RoutedRequest { id: *id, retry_count: operation.retry_count.get(), busy_count: 0 };
         request.retry_count == 1
-            && !operation.is_suspect
+            && !operation.is_suspect.get()
             && self.accepts_write(write)
             && self.worker.pending.is_pending(request.id)
             && self.find_windows(&[request.id])[0].is_some_and(|window| {
@@ -291,7 +293,7 @@ impl BlockWriter {
                     self.structure.locks.compactions.add_node(0, high);
                 }
             }
-            Step::Finish(result) => Origin::Request(request.id).complete_locally(self, result),
+            Step::Finish(result) => complete_request(self, request.id, result),
         }
     }
 
@@ -413,8 +415,8 @@ impl BlockWriter {
         self.fabric.count_event("block_write_passed_on");
         let operation = Operation::for_request(self, request.id, &self.structure.locks.order);
         let Some(operation) = operation else { return false };
-        let retry_count = request.retry_count;
-        self.combiner.enqueue_operation(state, Operation { retry_count, ..operation });
+        operation.retry_count.set(request.retry_count);
+        self.combiner.enqueue_operations(state, [operation]);
         true
     }
 }
@@ -435,11 +437,12 @@ fn edit_blocks(header: &[u8], view: &View<'_>, write: &Write) -> Option<BlockEdi
     let current = block.find_value();
     current.is_none_or(|value| !value.is_overflow()).then_some(())?;
     let (is_envelope, arena) = (current.is_some_and(StoredValue::is_envelope), Bump::new());
-    let (effect, result) = apply_mutation(write, current.map(|it| it.bytes), is_envelope, &arena);
+    let (effect, result) =
+        apply_mutation(&write.to_ref(), current.map(|it| it.bytes), is_envelope, &arena);
     if effect == Effect::None || (effect == Effect::Remove && current.is_none()) {
         return Some(BlockEdit { result, difference: None, freed_bytes: 0, block_fill: 1.0 });
     }
-    let is_reference = write.stores_envelope();
+    let is_reference = write.to_ref().stores_envelope();
     let value = effect.get_value().map(|bytes| StoredValue { bytes, is_reference });
     let difference = block.encode_edit(view, value)?;
     let [old_length, length] = [current, value].map(|it| Some(it?.bytes.len()));

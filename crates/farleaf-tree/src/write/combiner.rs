@@ -87,10 +87,14 @@ impl Combiner {
         combiner
     }
 
-    /// Adds `operation` to the next commit of the leaf of `state`.
+    /// Adds `operations` to the next commit of the leaf of `state`.
     #[inline]
-    pub(super) fn enqueue_operation(&self, state: &Rc<NodeLockState>, operation: Operation) {
-        if self.queues.add_operation(state, operation) {
+    pub(super) fn enqueue_operations(
+        &self,
+        state: &Rc<NodeLockState>,
+        operations: impl IntoIterator<Item = Operation>,
+    ) {
+        if self.queues.add_operations(state, operations) {
             self.schedule_commit(state.clone(), false);
         }
     }
@@ -155,7 +159,7 @@ impl Combiner {
         guards.iter().for_each(|guard| guard.get_image().prefetch_fences());
         for guard in &guards {
             self.queues.with_queue(guard.get_state(), |LeafQueue { operations, .. }| {
-                let keys = operations.iter().map(|it| it.action.get_probe().key);
+                let keys = operations.iter().map(|it| it.get_key());
                 keys.take(PREFETCHED_OPERATION_COUNT)
                     .for_each(|key| guard.get_image().prefetch_block(key));
             });
@@ -168,7 +172,15 @@ impl Combiner {
     }
 
     async fn lock_and_commit(self: Rc<Self>, state: Rc<NodeLockState>) {
-        let Some(guard) = self.locker.lock_leaf(&state).await else {
+        // The usual wait is for the split that has created the leaf. It needs no decoded entries afterwards.
+        if self.locker.is_ready(&state) {
+            state.wait_for_current_task().await;
+        }
+        let guard = match self.locker.try_take_leaf(&state) {
+            None => self.locker.lock_leaf(&state).await,
+            guard => guard,
+        };
+        let Some(guard) = guard else {
             return self.end_turn(state, None);
         };
         if self.queues.has_write(&state) {
@@ -209,7 +221,7 @@ impl Combiner {
         }
     }
 
-    /// Removes as many of the queued operations as one commit takes.
+    /// Removes as many of the queued operations as one commit takes, sorted by key.
     ///
     /// Of a longer queue those are the lowest keys. In order of arrival they would be those of a few senders
     /// over a long range, whose leaves would be split off nearly empty and then filled by further commits.
@@ -218,16 +230,10 @@ impl Combiner {
         let state = guard.get_state();
         self.queues.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
             *failed_attempt = None;
-            self.queues.retain_applicable(guard, operations);
-            let is_complete = self.count_admitted(operations) == operations.len();
-            let batch = if is_complete {
-                std::mem::take(operations)
-            } else {
-                // The sort is stable, so the writes to one key keep their order.
-                operations.sort_by_cached_key(|it| it.action.get_probe().get_head());
-                operations.drain(..self.count_admitted(operations)).collect()
-            };
-            state.queue_length.set(batch.len() as u32);
+            self.queues.sort_applicable(guard, operations);
+            let later = operations.split_off(self.count_admitted(operations));
+            let is_complete = later.is_empty();
+            let batch = std::mem::replace(operations, later);
             let cycle = is_complete.then(|| self.cycle_count.get());
             (batch, Turn { taken_at: self.fabric.get_time(), cycle })
         })
@@ -238,9 +244,9 @@ impl Combiner {
     fn count_admitted(&self, operations: &[Operation]) -> usize {
         let mut budget = self.structure.admission.get_commit_budget();
         let fits = |operation: &&Operation| {
-            operation.get_write().is_none_or(|it| {
-                budget.admit_entry(&it.key, it.value.as_deref().unwrap_or_default())
-            })
+            let header = operation.header;
+            !header.is_write()
+                || budget.admit_lengths(header.get_key_length(), header.get_value_length())
         };
         operations.iter().take_while(fits).count()
     }

@@ -53,7 +53,8 @@ impl ContentionPredictor {
         guard: &mut Guard,
         operations: &[Operation],
     ) -> bool {
-        let is_late = || self.expects_busy_lock() && operations.iter().any(|it| it.retry_count > 0);
+        let is_late =
+            || self.expects_busy_lock() && operations.iter().any(|it| it.retry_count.get() > 0);
         guard.decode_entries();
         self.has_many_workers() && (guard.node.is_run_end() || is_late())
     }
@@ -62,7 +63,7 @@ impl ContentionPredictor {
     pub(super) fn expects_contended_tail(&self, state: &NodeLockState) -> bool {
         let is_in_tail = |operation: &Operation| {
             let cache = self.worker.cache.borrow();
-            cache.find_child(0, operation.action.get_probe()).is_some_and(|leaf| {
+            cache.find_child(0, operation.get_probe()).is_some_and(|leaf| {
                 leaf.get_child().pointer == state.pointer
                     && leaf.get_position().is_none_or(|it| it < OPEN_RANGE_POSITION)
             })
@@ -107,9 +108,8 @@ impl ContentionPredictor {
         self.queues.with_queue(state, |LeafQueue { operations, .. }| {
             let operation = operations
                 .first()
-                .filter(|it| it.retry_count < MAX_HEADER_RETRIES && !it.is_remote())?;
-            let route =
-                self.worker.cache.borrow().find_unmarked_route(0, operation.action.get_probe())?;
+                .filter(|it| it.retry_count.get() < MAX_HEADER_RETRIES && !it.is_remote())?;
+            let route = self.worker.cache.borrow().find_unmarked_route(0, operation.get_probe())?;
             (route.child.pointer == state.pointer).then_some(route.high)
         })
     }

@@ -9,20 +9,22 @@ use smallvec::SmallVec;
 
 use super::batch::BatchCommitter;
 use super::large_values::{LargeValues, Reference};
-use super::mutation::{apply_mutation, needs_value};
+use super::mutation::{Outcome, apply_mutation, compute_effect};
+use super::results::ResultTable;
+use crate::action::Action;
 use crate::delegation::is_overwrite;
 use crate::entries::{Edit, Effect, StoredValue};
 use crate::format::block::encode_excerpt;
 use crate::format::cursor::BlockCursor;
 use crate::format::fill::count_freed_bytes;
-use crate::key::{compare_keys, copy_bytes, count_common_bytes, get_coordinate};
+use crate::key::{compare_keys, copy_bytes};
 use crate::locks::Guard;
-use crate::operation::{Action, Operation, OperationResult, Redirect, Rejection, Sender};
-use crate::request::Write;
+use crate::operation::{Operation, OperationResult, Redirect, Rejection, Sender};
+use crate::request::WriteRef;
 use crate::structure::OverflowChanges;
 use crate::write_order::get_bucket;
 
-/// A batch of up to this many operations is evaluated without an allocation for its order and its edits.
+/// A batch of up to this many operations is evaluated without an allocation for its edits.
 const INLINE_COUNT: usize = 16;
 
 /// What the applied writes of a batch do to its leaf.
@@ -40,8 +42,8 @@ pub(super) struct LeafChanges {
 pub(super) struct Regrouping {
     /// The index of each write that must wait, its bucket, and whether another may supersede it.
     parked: Vec<(usize, usize, bool)>,
-    /// The puts that join the commit without an edit of their own, with their results.
-    superseded: Vec<(Operation, OperationResult)>,
+    /// The puts that join the commit without an edit of their own.
+    superseded: Vec<Operation>,
     /// The stamp of the write order before the evaluation.
     stamp: u64,
 }
@@ -52,6 +54,7 @@ pub(super) struct Evaluation<'a> {
     pub(super) edits: SmallVec<[Edit<'a>; INLINE_COUNT]>,
     pub(super) changes: LeafChanges,
     pub(super) regrouping: Regrouping,
+    pub(super) results: ResultTable,
     /// By the slot of a sender, the length of the previous values in its answers.
     answer_lengths: FxHashMap<u32, usize>,
 }
@@ -60,7 +63,7 @@ pub(super) struct Evaluation<'a> {
 struct Candidate<'a, 'b> {
     index: usize,
     operation: &'a Operation,
-    write: &'a Write,
+    write: WriteRef<'a>,
     stored: Option<StoredValue<'b>>,
     /// The bytes of `stored`, which are its large value if the write needs that.
     current: Option<&'b [u8]>,
@@ -71,10 +74,10 @@ struct Candidate<'a, 'b> {
 
 impl<'a> Evaluation<'a> {
     /// Records that the key of `write`, which no earlier edit exceeds, gets `value` in place of `stored`.
-    #[inline]
+    #[inline(always)]
     fn add_edit(
         &mut self,
-        write: &'a Write,
+        write: &WriteRef<'a>,
         stored: Option<StoredValue<'_>>,
         value: Option<StoredValue<'a>>,
     ) {
@@ -87,14 +90,14 @@ impl<'a> Evaluation<'a> {
         changes.insert_count += usize::from(stored.is_none() && value.is_some());
         changes.has_grown |= length > old_length && !write.removes_envelope();
         changes.has_overwrite |= stored.is_some() && value.is_some();
-        changes.freed_bytes += count_freed_bytes(&write.key, old_length, length);
-        self.edits.push(Edit { key: &write.key, value });
+        changes.freed_bytes += count_freed_bytes(write.key, old_length, length);
+        self.edits.push(Edit { key: write.key, value });
     }
 }
 
 impl BatchCommitter {
-    /// Returns the result of each of `operations`, and what they change. `references` and `large_values` are
-    /// those of [`BatchCommitter::transfer_large_values`]. [`BatchCommitter::regroup_batch`] must follow.
+    /// Adds the results and the changes of the sorted `operations` to `evaluation`. `references` and `large_values`
+    /// are those of [`BatchCommitter::transfer_large_values`]. [`BatchCommitter::regroup_batch`] must follow.
     #[inline]
     pub(super) fn evaluate_batch<'a>(
         &self,
@@ -103,69 +106,56 @@ impl BatchCommitter {
         (references, large_values): (&'a [Reference], &LargeValues),
         arena: &'a Bump,
         evaluation: &mut Evaluation<'a>,
-    ) -> Vec<OperationResult> {
+    ) {
         evaluation.regrouping.stamp = self.structure.locks.order.get_stamp();
-        // Each of these results is replaced.
-        let mut results =
-            Vec::from_iter(operations.iter().map(|_| OperationResult::NoWritableNode));
-        if operations.iter().any(|it| matches!(it.action, Action::Read { .. })) {
-            self.read_blocks(guard, operations, &mut results);
+        evaluation.edits.reserve(operations.len());
+        if operations.iter().any(|it| it.header.is_block_read()) {
+            self.prepare_block_reads(guard, operations);
         }
         let (guard, mut cursor) = (&*guard, BlockCursor::new(guard.get_image()));
-        for &(_, index) in &order_by_key(operations) {
-            let (operation, edits) = (&operations[index], &mut evaluation.edits);
-            let (key, write) = match &operation.action {
-                Action::Write(write) => (&write.key[..], Some(write)),
-                Action::ReadValue(key) => (&key[..], None),
-                Action::Read { .. } => continue,
-            };
+        for (index, operation) in operations.iter().enumerate() {
+            let (key, action) = (operation.get_key(), operation.get_action());
+            if let Action::Read { probe, .. } = action {
+                // The leaf covers the probe before its commit. A split may move it out of the next
+                // image, and a reader that followed it there could be moved on for ever.
+                let block = encode_excerpt(self.session.get_checksum_key(), &guard.node, probe);
+                evaluation.results.set_result(operation, OperationResult::Block(block));
+                continue;
+            }
+            let edits = &evaluation.edits;
             let previous = edits.last().filter(|edit| compare_keys(edit.key, key).is_eq()).copied();
             let stored = previous.map_or_else(|| cursor.find_value(key), |edit| edit.value);
-            let current =
-                stored.map(|it| match it.is_overflow() && write.is_none_or(needs_value) {
-                    true => &large_values[it.bytes][..],
-                    false => it.bytes,
-                });
-            let Some(write) = write else {
-                results[index] = match stored.is_some_and(StoredValue::is_envelope) {
+            let current = stored.map(|it| match it.is_overflow() && operation.header.reads_value {
+                true => &large_values[it.bytes][..],
+                false => it.bytes,
+            });
+            let Action::Write(write) = action else {
+                let result = match stored.is_some_and(StoredValue::is_envelope) {
                     true => OperationResult::Rejected(Rejection::Blocked),
                     false => self.read_value(operation, current, evaluation),
                 };
+                evaluation.results.set_result(operation, result);
                 continue;
             };
             let (edit_count, reference) = (edits.len(), references.get(index).unwrap_or(&None));
             let candidate =
                 Candidate { index, operation, write, stored, current, reference, arena };
-            results[index] = self.evaluate_write(guard, candidate, evaluation);
+            self.evaluate_write(guard, candidate, evaluation);
             if previous.is_some() && evaluation.edits.len() > edit_count {
                 evaluation.edits.swap_remove(edit_count - 1);
             }
         }
-        results
     }
 
-    /// Answers the reads of blocks among `operations`. They take effect before all writes of the batch.
+    /// Prepares the reads of blocks among `operations`. They take effect before all writes of the batch.
     #[cold]
-    fn read_blocks(
-        &self,
-        guard: &mut Guard,
-        operations: &[Operation],
-        results: &mut [OperationResult],
-    ) {
+    fn prepare_block_reads(&self, guard: &mut Guard, operations: &[Operation]) {
         guard.decode_entries();
-        for (Operation { action, .. }, result) in operations.iter().zip(results) {
-            let &Action::Read { is_barrier, .. } = action else { continue };
-            if is_barrier {
-                guard.get_state().history.set(self.structure.locks.order.start_history());
-            }
-            // The leaf covers the probe before its commit. A split may move it out of the next
-            // image, and a reader that followed it there could be moved on for ever.
-            let checksum_key = self.session.get_checksum_key();
-            *result = OperationResult::Block(encode_excerpt(
-                checksum_key,
-                &guard.node,
-                action.get_probe(),
-            ));
+        if operations
+            .iter()
+            .any(|it| matches!(it.get_action(), Action::Read { is_barrier: true, .. }))
+        {
+            guard.get_state().history.set(self.structure.locks.order.start_history());
         }
     }
 
@@ -189,66 +179,71 @@ impl BatchCommitter {
         }
     }
 
-    /// Adds the edit of a write to `evaluation`, or parks it. Returns its result, which is void in that case.
-    #[inline]
+    /// Adds the edit and the result of a write to `evaluation`, or parks it.
+    #[inline(always)]
     fn evaluate_write<'a>(
         &self,
         guard: &Guard,
         candidate: Candidate<'a, '_>,
         evaluation: &mut Evaluation<'a>,
-    ) -> OperationResult {
-        let Candidate { operation, write, stored, current, reference, arena, .. } = candidate;
+    ) {
+        let Candidate { index, operation, write, stored, current, reference, arena } = candidate;
         let (order, history) = (&self.structure.locks.order, &guard.get_state().history);
-        let (bucket, remote) = (get_bucket(&write.key), operation.get_remote());
+        let (bucket, remote) = (get_bucket(write.key), operation.get_remote());
         let is_current = remote.is_none_or(|remote| {
             order.is_current(history.get(), bucket, stored.is_some(), remote.sender.echo.get())
                 || self.fabric.has_bug(SeededBug("apply-without-echo"))
         });
         let is_envelope = stored.is_some_and(StoredValue::is_envelope);
-        let (mut effect, mut result) = apply_mutation(write, current, is_envelope, arena);
+        let (mut effect, outcome) = compute_effect(&write, current, is_envelope, arena);
+        let (results, applied) = (&mut evaluation.results, effect.is_applied());
+        match outcome {
+            Outcome::Checked if !write.return_previous || current.is_none() => {
+                results.set_flags(operation, applied, current.is_some())
+            }
+            _ => results.set_result(operation, outcome.create_result(&write, current, applied)),
+        }
         // A write whose condition fails is a read. The echo of a slow sender may never be current.
-        if (!is_current || (!operation.was_parked && self.parked.is_blocked(bucket)))
+        if (!is_current || (!operation.was_parked.get() && self.parked.is_blocked(bucket)))
             && (effect.is_applied() || operation.get_slow_delay().is_none())
         {
             effect = Effect::None;
-            self.defer_write(guard, &candidate, bucket, &mut evaluation.regrouping);
+            let may_be_superseded = self.defer_write(guard, operation) && stored.is_some();
+            evaluation.regrouping.parked.push((index, bucket, may_be_superseded));
         } else if let Some((remote, value)) = remote.zip(current)
             && write.return_previous
             && !self.admit_answer(&remote.sender, value, evaluation)
         {
-            (effect, result) = (Effect::None, OperationResult::Declined(Redirect::Retry));
+            effect = Effect::None;
+            evaluation.results.set_result(operation, OperationResult::Declined(Redirect::Retry));
         }
         if !effect.is_applied() {
             reference.iter().flatten().for_each(|it| self.structure.overflow.discard_value(it));
-            return result;
+            return;
         }
         let value = match reference {
             None => (effect.get_value())
                 .map(|bytes| StoredValue { bytes, is_reference: write.stores_envelope() }),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
-            Some(Err(NoWritableNode)) => return self.structure.create_refusal(),
+            Some(Err(NoWritableNode)) => {
+                return evaluation.results.set_result(operation, self.structure.create_refusal());
+            }
         };
         if let Some(stored) = stored
             && !self.parked.slow_puts.is_empty()
-            && !needs_value(write)
+            && !write.needs_value()
         {
-            self.supersede_puts((operation, bucket), stored, &mut evaluation.regrouping);
+            self.supersede_puts((operation, bucket), stored, evaluation);
         }
-        order.record_write(history, bucket, value.is_none(), operation.stamp);
-        evaluation.add_edit(write, stored, value);
-        result
+        order.record_write(history, bucket, value.is_none(), operation.get_stamp());
+        evaluation.add_edit(&write, stored, value);
     }
 
-    /// Records that a write must wait for an echo, or behind the other writes of `bucket`.
+    /// Records that a write must wait for an echo, or behind the other writes of its bucket. Returns whether
+    /// another write may supersede it if its key is present.
     #[cold]
-    fn defer_write(
-        &self,
-        guard: &Guard,
-        candidate: &Candidate<'_, '_>,
-        bucket: usize,
-        regrouping: &mut Regrouping,
-    ) {
-        let (state, operation) = (guard.get_state(), candidate.operation);
+    fn defer_write(&self, guard: &Guard, operation: &Operation) -> bool {
+        let state = guard.get_state();
         if let Some(delay) = operation.get_slow_delay() {
             self.structure.locks.cache_lock_for_retry(state, delay);
         }
@@ -256,9 +251,7 @@ impl BatchCommitter {
         let is_contended = operation
             .get_remote()
             .is_some_and(|it| state.history.get().precedes_echo(it.sender.echo.get()));
-        let may_be_superseded =
-            is_contended && candidate.stored.is_some() && is_overwrite(operation);
-        regrouping.parked.push((candidate.index, bucket, may_be_superseded));
+        is_contended && is_overwrite(operation)
     }
 
     /// Orders the waiting puts of slow senders just before `successor`, which replaces the value `stored`
@@ -268,19 +261,19 @@ impl BatchCommitter {
         &self,
         (successor, bucket): (&Operation, usize),
         stored: StoredValue<'_>,
-        regrouping: &mut Regrouping,
+        evaluation: &mut Evaluation<'_>,
     ) {
         // Only the first put follows `stored`, and a large value has not been read.
         let mut previous = Some(stored.bytes).filter(|_| !stored.is_reference);
         while let Some(put) = self.parked.slow_puts.take_superseded(bucket, successor, |put| {
-            !self.responder.is_stale(put)
-                && (previous.is_some() || !put.get_write().is_some_and(needs_value))
+            !self.responder.is_stale(put) && (previous.is_some() || !put.header.reads_value)
         }) {
             self.fabric.count_event("slow_write_superseded");
             let write = put.get_write().expect("a put is a write");
             let current = Some(previous.take().unwrap_or_default());
-            let (_, result) = apply_mutation(write, current, false, &Bump::new());
-            regrouping.superseded.push((put, result));
+            let (_, result) = apply_mutation(&write, current, false, &Bump::new());
+            evaluation.results.set_result(&put, result);
+            evaluation.regrouping.superseded.push(put);
         }
     }
 
@@ -300,25 +293,16 @@ impl BatchCommitter {
     pub(super) fn regroup_batch(
         &self,
         operations: &mut Vec<Operation>,
-        results: &mut Vec<OperationResult>,
-        Regrouping { mut parked, superseded, stamp }: Regrouping,
+        Regrouping { parked, superseded, stamp }: Regrouping,
     ) {
-        for (put, result) in superseded {
-            operations.push(put);
-            results.push(result);
-        }
+        operations.extend(superseded);
         if parked.is_empty() {
             return;
         }
-        parked.sort_unstable();
         let mut parked = parked.into_iter().peekable();
-        let batch = std::mem::take(operations).into_iter().zip(std::mem::take(results));
-        for (index, (operation, result)) in batch.enumerate() {
+        for (index, operation) in std::mem::take(operations).into_iter().enumerate() {
             match parked.next_if(|next| next.0 == index) {
-                None => {
-                    operations.push(operation);
-                    results.push(result);
-                }
+                None => operations.push(operation),
                 Some((_, bucket, may_be_superseded)) if operation.set_may_apply(self, false) => {
                     self.parked.park_write(bucket, operation, stamp, may_be_superseded);
                 }
@@ -326,22 +310,4 @@ impl BatchCommitter {
             }
         }
     }
-}
-
-/// Returns the indexes of `operations` in the order of their keys, each after the leading part of its key.
-/// The writes to one key keep their order, except that those that were parked come first.
-#[inline]
-fn order_by_key(operations: &[Operation]) -> SmallVec<[(u64, usize); INLINE_COUNT]> {
-    let get_key = |index: usize| operations[index].action.get_probe().key;
-    let keys = || (0..operations.len()).map(get_key);
-    let skip_count = keys().map(|key| count_common_bytes(get_key(0), key)).min().unwrap_or(0);
-    let mut order: SmallVec<[_; INLINE_COUNT]> =
-        keys().map(|key| get_coordinate(key, skip_count)).zip(0..).collect();
-    order.sort_unstable_by_key(|it| it.0);
-    for ties in order.chunk_by_mut(|left, right| left.0 == right.0).filter(|it| it.len() > 1) {
-        ties.sort_unstable_by_key(|&(_, index)| {
-            (get_key(index), !operations[index].was_parked, index)
-        });
-    }
-    order
 }

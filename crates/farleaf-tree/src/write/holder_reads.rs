@@ -6,9 +6,10 @@ use farleaf_fabric::SeededBug;
 use futures::channel::oneshot;
 
 use super::router::Writer;
+use crate::action::Action;
 use crate::delegation::Destination;
-use crate::key::{Probe, copy_bytes};
-use crate::operation::{Action, Operation, Origin};
+use crate::key::Probe;
+use crate::operation::{Operation, Origin};
 use crate::request::Bytes;
 
 impl Writer {
@@ -33,7 +34,7 @@ impl Writer {
     /// As [`Writer::read_from_holder`], for the whole value of `key`. Dropping the receiver withdraws the request.
     pub(crate) fn request_value(self: &Rc<Self>, key: &[u8]) -> oneshot::Receiver<Option<Bytes>> {
         let (sender, receiver) = oneshot::channel();
-        let action = Action::ReadValue(copy_bytes(key));
+        let action = Action::ReadValue(key);
         let operation = Operation::new(action, Origin::ValueReader(sender), 0);
         self.spawner.spawn(self.clone().route_to_nearer_worker(operation));
         receiver
@@ -52,11 +53,11 @@ impl Writer {
 
     fn request_block(
         self: &Rc<Self>,
-        Probe { key, is_below }: Probe<'_>,
+        probe: Probe<'_>,
         is_barrier: bool,
     ) -> impl Future<Output = Vec<u8>> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let action = Action::Read { key: copy_bytes(key), is_below, is_barrier };
+        let action = Action::Read { probe, is_barrier };
         self.route_operation(Operation::new(action, Origin::Reader(sender), 0));
         async {
             match receiver.await {

@@ -6,12 +6,11 @@ use farleaf_pool::{NoWritableNode, Priority};
 use futures::future::join_all;
 
 use super::batch::BatchCommitter;
-use super::mutation::needs_value;
 use crate::format::cursor::BlockCursor;
 use crate::format::node::Node;
 use crate::format::overflow::{MAX_INLINE_BYTES, mark_envelope};
 use crate::locks::Guard;
-use crate::operation::{Action, Operation};
+use crate::operation::Operation;
 
 /// The reference to the new value of a write, if that is large.
 pub(super) type Reference = Option<Result<Vec<u8>, NoWritableNode>>;
@@ -25,9 +24,9 @@ pub(super) fn needs_transfer(guard: &Guard, operations: &[Operation]) -> bool {
     let is_overflow = |key| {
         BlockCursor::new(guard.get_image()).find_value(key).is_some_and(|it| it.is_overflow())
     };
-    operations.iter().any(|it| {
-        get_large_value(it).is_some() || (reads_value(it) && is_overflow(it.action.get_probe().key))
-    })
+    operations
+        .iter()
+        .any(|it| has_large_value(it) || (reads_value(it) && is_overflow(it.get_key())))
 }
 
 impl BatchCommitter {
@@ -87,8 +86,7 @@ impl BatchCommitter {
         if !operations.iter().any(reads_value) {
             return LargeValues::new();
         }
-        let keys =
-            operations.iter().filter(|it| reads_value(it)).map(|it| it.action.get_probe().key);
+        let keys = operations.iter().filter(|it| reads_value(it)).map(|it| it.get_key());
         let positions = keys.filter_map(|key| node.entries.search_key(key).ok());
         let positions: BTreeSet<_> =
             positions.filter(|&position| node.entries.get_stored(position).is_overflow()).collect();
@@ -117,13 +115,17 @@ impl BatchCommitter {
 /// Returns whether the result of `operation` depends on the whole current value of its key.
 #[inline]
 fn reads_value(operation: &Operation) -> bool {
-    matches!(operation.action, Action::ReadValue(_))
-        || operation.get_write().is_some_and(needs_value)
+    operation.header.reads_value
 }
 
-/// Returns the key and the value of a write whose value belongs in overflow nodes.
+/// Returns whether `operation` is a write whose value belongs in overflow nodes.
 #[inline]
+fn has_large_value(operation: &Operation) -> bool {
+    operation.header.get_value_length() > MAX_INLINE_BYTES
+}
+
+/// Returns the key and the value of such a write.
 fn get_large_value(operation: &Operation) -> Option<(&[u8], &[u8])> {
-    let write = operation.get_write()?;
-    Some((&write.key, write.value.as_deref().filter(|value| value.len() > MAX_INLINE_BYTES)?))
+    let write = operation.get_write().filter(|_| has_large_value(operation))?;
+    Some((write.key, write.value?))
 }

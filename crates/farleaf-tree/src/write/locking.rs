@@ -37,11 +37,17 @@ impl LeafLocker {
     /// Returns the guard that [`LeafLocker::lock_leaf`] would return, if neither that nor its commit would wait.
     #[inline]
     pub(super) fn try_take_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
-        let is_ready = self.may_hold_leaves()
+        self.is_ready(state).then(|| self.structure.locks.try_take_leaf(state))?
+    }
+
+    /// Returns whether this worker holds the leaf of `state`, and its commit needs only its latch.
+    #[inline]
+    pub(super) fn is_ready(&self, state: &NodeLockState) -> bool {
+        state.is_held_leaf()
+            && self.may_hold_leaves()
             && state.get_successor().is_none()
             && self.session.can_commit(state.pointer.node)
-            && (self.session.is_fully_writable() || self.find_stalled_parent(state).is_none());
-        is_ready.then(|| self.structure.locks.try_take_leaf(state))?
+            && (self.session.is_fully_writable() || self.find_stalled_parent(state).is_none())
     }
 
     /// Returns the guard of the leaf, unless its queue has been emptied in another way.
@@ -169,7 +175,7 @@ impl LeafLocker {
     /// Returns the parent of the leaf, if the writes of its queue should wait for the copy of that.
     fn find_stalled_parent(&self, state: &NodeLockState) -> Option<NodeId> {
         self.queues.with_queue(state, |LeafQueue { operations, .. }| {
-            let probe = operations.iter().find(|it| it.is_write())?.action.get_probe();
+            let probe = operations.iter().find(|it| it.is_write())?.get_probe();
             self.structure.find_stalled_parent(probe, operations.len())
         })
     }
@@ -178,7 +184,7 @@ impl LeafLocker {
     /// lock of its sibling, for which hundreds of workers could contend, so only a long wait leads to that.
     async fn handle_frozen_leaf(&self, guard: Guard) {
         let retry_count = self.queues.with_queue(guard.get_state(), |queue| {
-            queue.operations.iter().map(|it| it.retry_count).max()
+            queue.operations.iter().map(|it| it.retry_count.get()).max()
         });
         match retry_count {
             Some(HELP_RETRY_COUNT..) => _ = self.structure.help_merge(guard).await,
@@ -194,9 +200,9 @@ impl LeafLocker {
     /// the lock here.
     fn redirect_operation(&self, successor: LeaseId, operation: Operation) -> Option<Operation> {
         if operation.is_remote() {
-            let redirect = self.delegator.find_successor(operation.action.get_probe());
+            let redirect = self.delegator.find_successor(operation.get_probe());
             self.responder.decline_operation(operation, redirect.unwrap_or(Redirect::Lock));
-        } else if !operation.is_direct && self.delegator.can_delegate_to(successor) {
+        } else if !operation.is_direct.get() && self.delegator.can_delegate_to(successor) {
             self.delegator
                 .send_operation(Destination { holder: successor, is_redirected: true }, operation);
         } else {
@@ -218,7 +224,8 @@ impl LeafLocker {
         let can_delegate = || self.delegator.can_delegate_to(holder);
         // A read has tried for long, and any receiver takes the lock for it.
         let needs_check = self.queues.with_queue(state, |LeafQueue { operations, .. }| {
-            operations.iter().all(Operation::is_write) && operations.iter().any(|it| !it.is_direct)
+            operations.iter().all(Operation::is_write)
+                && operations.iter().any(|it| !it.is_direct.get())
         });
         // The holder of a tail keeps it locked.
         let needs_check = needs_check && !self.contention.expects_contended_tail(state);
@@ -246,16 +253,16 @@ impl LeafLocker {
     ) {
         let (mut misrouted, mut waiting) = (Vec::new(), Vec::new());
         for operation in self.queues.take_operations(state) {
-            let probe = operation.action.get_probe();
-            let holder = holder.filter(|_| !operation.is_direct);
+            let probe = operation.get_probe();
+            let holder = holder.filter(|_| !operation.is_direct.get());
             // The holder of a leaf usually holds the leaves that it has just split off, too. A read
             // is here because it could not catch up with those, so it is always delegated.
             let may_follow_holder = holder.is_some()
                 && !operation.is_remote()
-                && (operation.retry_count == 0 || !operation.is_write());
+                && (operation.retry_count.get() == 0 || !operation.is_write());
             if link.as_ref().is_some_and(|(low, _)| probe.is_before(low)) && !may_follow_holder {
                 misrouted.push(operation);
-            } else if span.is_none() && link.is_none() && operation.retry_count > 0 {
+            } else if span.is_none() && link.is_none() && operation.retry_count.get() > 0 {
                 // The header is torn, or the node has been reused and its holder would decline again.
                 self.fabric.count_event("busy_node_unrecognized");
                 misrouted.push(operation);

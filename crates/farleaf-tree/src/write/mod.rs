@@ -12,9 +12,9 @@
 //! | --- | --- |
 //! | `router`, `rerouting` | The first route of an operation, and the later ones |
 //! | `serving`, `holder_reads` | The requests of other workers, and the reads that need a lock |
-//! | `queues`, `combiner` | The operations that wait for each leaf, and the start of their commits |
+//! | `queues`, `sorting`, `combiner` | The operations that wait for each leaf, their order, and the start of their commits |
 //! | `locking`, `contention` | Locking a leaf or finding its holder, and predicting which it will be |
-//! | `large_values`, `evaluation`, `mutation` | The results and the changes of a batch |
+//! | `large_values`, `evaluation`, `mutation`, `results` | The results and the changes of a batch |
 //! | `batch`, `pipeline`, `refusals` | Its commit and its answers, their waits for replies, and its operations in a full pool |
 //! | `block` | Single writes to leaves that nobody holds |
 
@@ -31,8 +31,10 @@ mod pipeline;
 mod queues;
 mod refusals;
 mod rerouting;
+mod results;
 mod router;
 mod serving;
+mod sorting;
 
 pub(crate) use self::mutation::apply_mutation;
 pub use self::mutation::parse_integer;

@@ -7,48 +7,79 @@ use crate::format::envelope::{Envelope, EnvelopeKind};
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::key::copy_bytes;
 use crate::operation::{OperationResult, Rejection};
-use crate::request::{BatchStep, Condition, Write};
+use crate::request::{BatchStep, ConditionRef, WriteRef};
 
-/// Returns whether the result of `write` depends on the current value, and not only on its presence.
-#[inline]
-pub(super) fn needs_value(write: &Write) -> bool {
-    write.return_previous
-        || !matches!(write.condition, Condition::Always | Condition::Absent | Condition::Present)
+/// What the result of a write depends on, besides its effect and the current value.
+#[derive(Clone, Copy)]
+pub(super) enum Outcome {
+    /// Its condition has been checked.
+    Checked,
+    Sum(i64),
+    Rejected(Rejection),
 }
 
-/// Returns the effect of `write` on the `current` value of its key, and its result. Every path of a write
-/// decides by this pure function. `current` is an envelope if `is_envelope`, and a computed value is put in `arena`.
+impl Outcome {
+    /// Returns the result of `write`, which has had this outcome on the value `current`.
+    pub(super) fn create_result(
+        self,
+        write: &WriteRef<'_>,
+        current: Option<&[u8]>,
+        applied: bool,
+    ) -> OperationResult {
+        match self {
+            Self::Checked => {
+                let previous = current.filter(|_| write.return_previous).map(copy_bytes);
+                OperationResult::Written { applied, existed: current.is_some(), previous }
+            }
+            Self::Sum(sum) => OperationResult::Sum(sum),
+            Self::Rejected(rejection) => OperationResult::Rejected(rejection),
+        }
+    }
+}
+
+/// Returns the effect of `write` on the `current` value of its key, and its result. `current` is an envelope if
+/// `is_envelope`, and a computed value is put in `arena`.
 #[inline]
 pub(crate) fn apply_mutation<'a>(
-    write: &'a Write,
+    write: &WriteRef<'a>,
     current: Option<&[u8]>,
     is_envelope: bool,
     arena: &'a Bump,
 ) -> (Effect<'a>, OperationResult) {
+    let (effect, outcome) = compute_effect(write, current, is_envelope, arena);
+    (effect, outcome.create_result(write, current, effect.is_applied()))
+}
+
+/// As [`apply_mutation`], without creating the result. Every path of a write decides by this pure function.
+#[inline(always)]
+pub(super) fn compute_effect<'a>(
+    write: &WriteRef<'a>,
+    current: Option<&[u8]>,
+    is_envelope: bool,
+    arena: &'a Bump,
+) -> (Effect<'a>, Outcome) {
     let apply_if = |is_applied| match is_applied {
-        true => Effect::for_value(write.value.as_deref()),
+        true => Effect::for_value(write.value),
         false => Effect::None,
     };
     let effect = match write.condition {
-        Condition::BatchStep(BatchStep::Replace { id, is_committed, .. }) => {
+        ConditionRef::BatchStep(BatchStep::Replace { id, is_committed, .. }) => {
             let envelope = current.filter(|_| is_envelope).and_then(Envelope::decode);
             apply_if(envelope.is_some_and(|envelope| {
                 envelope.id == id && (envelope.kind == EnvelopeKind::Committed) == is_committed
             }))
         }
-        _ if is_envelope => return (Effect::None, OperationResult::Rejected(Rejection::Blocked)),
-        Condition::Always => apply_if(true),
-        Condition::Absent => apply_if(current.is_none()),
-        Condition::Present => apply_if(current.is_some()),
-        Condition::Equals(ref expected) => apply_if(current == Some(expected)),
-        Condition::Increment(amount) => return add_amount(current, amount, arena),
-        Condition::BatchStep(BatchStep::Prepare) => {
-            wrap_value(write.value.as_deref().unwrap_or_default(), current, arena)
+        _ if is_envelope => return (Effect::None, Outcome::Rejected(Rejection::Blocked)),
+        ConditionRef::Always => apply_if(true),
+        ConditionRef::Absent => apply_if(current.is_none()),
+        ConditionRef::Present => apply_if(current.is_some()),
+        ConditionRef::Equals(expected) => apply_if(current == Some(expected)),
+        ConditionRef::Increment(amount) => return add_amount(current, amount, arena),
+        ConditionRef::BatchStep(BatchStep::Prepare) => {
+            wrap_value(write.value.unwrap_or_default(), current, arena)
         }
     };
-    let previous = current.filter(|_| write.return_previous).map(copy_bytes);
-    let (applied, existed) = (effect.is_applied(), current.is_some());
-    (effect, OperationResult::Written { applied, existed, previous })
+    (effect, Outcome::Checked)
 }
 
 /// Parses a decimal integer in its shortest form, as Redis does: without a plus sign, a space or a leading zero.
@@ -57,18 +88,14 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
     str::from_utf8(text).ok()?.parse().ok()
 }
 
-fn add_amount<'a>(
-    current: Option<&[u8]>,
-    amount: i64,
-    arena: &'a Bump,
-) -> (Effect<'a>, OperationResult) {
+fn add_amount<'a>(current: Option<&[u8]>, amount: i64, arena: &'a Bump) -> (Effect<'a>, Outcome) {
     let number = current.map_or(Some(0), parse_integer).ok_or(Rejection::NotInteger);
     match number.and_then(|number| number.checked_add(amount).ok_or(Rejection::Overflow)) {
         Ok(sum) => {
             let text = arena.alloc_str(itoa::Buffer::new().format(sum));
-            (Effect::Store(text.as_bytes()), OperationResult::Sum(sum))
+            (Effect::Store(text.as_bytes()), Outcome::Sum(sum))
         }
-        Err(rejection) => (Effect::None, OperationResult::Rejected(rejection)),
+        Err(rejection) => (Effect::None, Outcome::Rejected(rejection)),
     }
 }
 
@@ -90,6 +117,7 @@ fn wrap_value<'a>(bytes: &'a [u8], current: Option<&[u8]>, arena: &'a Bump) -> E
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::request::{Condition, Write};
 
     #[test]
     fn a_mutation_has_an_effect_only_if_its_condition_holds() {
@@ -112,7 +140,7 @@ mod tests {
                     let result = OperationResult::Written { applied, existed, previous };
                     let effect = if applied { effect } else { Effect::None };
                     assert_eq!(
-                        apply_mutation(&write, current, false, &Bump::new()),
+                        apply_mutation(&write.to_ref(), current, false, &Bump::new()),
                         (effect, result)
                     );
                 }
@@ -135,7 +163,7 @@ mod tests {
         for (current, amount, expected) in cases.into_iter().chain(failures) {
             let (write, arena) = (Write::for_increment(copy_bytes(b"key"), amount), Bump::new());
             let (effect, result) =
-                apply_mutation(&write, current.map(str::as_bytes), false, &arena);
+                apply_mutation(&write.to_ref(), current.map(str::as_bytes), false, &arena);
             let text = expected.ok().map(|sum| sum.to_string());
             assert_eq!(effect.get_value(), text.as_deref().map(str::as_bytes), "{current:?}");
             assert_eq!(

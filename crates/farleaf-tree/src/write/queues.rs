@@ -8,6 +8,7 @@ use farleaf_fabric::{Notify, Ticket};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
+use super::sorting::sort_operations;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::Responder;
 use crate::locks::{Guard, LockTable, NodeLockState};
@@ -45,17 +46,16 @@ impl LeafQueues {
         Rc::new(Self { context, locks, responder, queues, misrouted, misrouted_added })
     }
 
-    /// Adds `operation` to the queue of `state`. Returns whether that is new, and so needs a commit.
+    /// Adds `operations` to the queue of `state`. Returns whether that is new, and so needs a commit.
     #[inline]
-    pub(super) fn add_operation(&self, state: &Rc<NodeLockState>, operation: Operation) -> bool {
+    pub(super) fn add_operations(
+        &self,
+        state: &Rc<NodeLockState>,
+        operations: impl IntoIterator<Item = Operation>,
+    ) -> bool {
         let is_new = !state.is_reserved.get();
         self.locks.set_reserved(state, true);
-        let mut queues = self.queues.borrow_mut();
-        let operations = &mut queues.entry(state.pointer).or_default().operations;
-        if operations.capacity() == 0 {
-            operations.reserve_exact(1 + state.queue_length.get() as usize * 3 / 2);
-        }
-        operations.push(operation);
+        self.queues.borrow_mut().entry(state.pointer).or_default().operations.extend(operations);
         is_new
     }
 
@@ -100,7 +100,7 @@ impl LeafQueues {
         for queue in self.queues.borrow_mut().values_mut() {
             self.reroute_earlier_keys(queue);
             let operations = &mut queue.operations;
-            operations.retain(|operation| match operation.origin {
+            operations.retain(|operation| match *operation.get_origin() {
                 Origin::Request(id) if !self.worker.pending.is_pending(id) => {
                     self.fabric.count_event("timed_out_write_dropped");
                     false
@@ -113,27 +113,32 @@ impl LeafQueues {
 
     #[inline]
     fn decline_stale_operations(&self, operations: &mut Vec<Operation>) {
-        for operation in operations.extract_if(.., |it| self.responder.is_stale(it)) {
+        let is_stale = self.responder.create_staleness_check();
+        for operation in operations.extract_if(.., |it| is_stale(it)) {
             self.fabric.count_event("stale_operation_declined");
             self.responder.decline_operation(operation, Redirect::Retry);
         }
     }
 
-    /// Removes the `operations` that are stale or outside the leaf of `guard`.
+    /// Removes the `operations` that are stale or outside the leaf of `guard`, and sorts the others by key.
     #[inline]
-    pub(super) fn retain_applicable(&self, guard: &Guard, operations: &mut Vec<Operation>) {
+    pub(super) fn sort_applicable(&self, guard: &Guard, operations: &mut Vec<Operation>) {
         let leaf = guard.get_outline();
         self.decline_stale_operations(operations);
-        let misrouted: Vec<_> =
-            operations.extract_if(.., |it| !leaf.covers(it.action.get_probe())).collect();
-        if !misrouted.is_empty() {
+        sort_operations(operations);
+        let is_outside = |operation: &Operation| !leaf.covers(operation.get_probe());
+        // The order of the keys is not that of the probes below them.
+        if [operations.first(), operations.last()].into_iter().flatten().any(is_outside)
+            || operations.iter().any(|it| it.header.is_below())
+        {
+            let misrouted = operations.extract_if(.., |it| is_outside(it)).collect();
             self.add_misrouted(misrouted, leaf.left.map(|left| (leaf.low.clone(), left)));
         }
     }
 
     pub(super) fn reroute_earlier_keys(&self, LeafQueue { operations, link, .. }: &mut LeafQueue) {
         let Some((low, _)) = &*link else { return };
-        let earlier = operations.extract_if(.., |it| it.action.get_probe().is_before(low));
+        let earlier = operations.extract_if(.., |it| it.get_probe().is_before(low));
         self.add_misrouted(earlier.collect(), link.clone());
     }
 

@@ -15,6 +15,10 @@ impl Combiner {
     /// Commits the operations of a batch one by one, since those that need no new node can succeed. Refusals are
     /// slow, so reads, deletes and a request for the lock pass the writes that may be refused.
     pub(super) async fn commit_singly(&self, guard: &mut Guard, mut operations: Vec<Operation>) {
+        // In the order of their keys, the writes that fit could all wait behind the refused ones.
+        operations.sort_by_key(|it| {
+            (it.get_stamp(), it.get_remote().map(|remote| it.get_sequence(remote)))
+        });
         let state = guard.get_state().clone();
         let is_urgent = |it: &Operation| it.get_write().is_none_or(|write| write.value.is_none());
         let is_interrupted = || {
@@ -46,7 +50,7 @@ impl Combiner {
     /// Commits `operation` by itself, and returns whether it was refused for lack of a node.
     async fn commit_operation(&self, guard: &mut Guard, operation: Operation) -> bool {
         let mut single = vec![operation];
-        self.queues.retain_applicable(guard, &mut single);
+        self.queues.sort_applicable(guard, &mut single);
         single.retain(|operation| operation.set_may_apply(self, operation.is_write()));
         match self.committer.post_operations(guard, single, self.fabric.get_time()).await {
             Ok(batch) => self.committer.finish_batch(batch).await,
@@ -54,10 +58,10 @@ impl Combiner {
                 self.queues.requeue_operations(guard.get_state(), single)
             }
             Err(BatchError::NoWritableNode(single)) => {
-                for Operation { origin, .. } in single {
+                for operation in single {
                     self.committer
                         .responder
-                        .deliver_result(origin, self.structure.create_refusal());
+                        .deliver_result(operation, self.structure.create_refusal());
                 }
                 return true;
             }

@@ -8,7 +8,7 @@ use farleaf_pool::layout::Pointer;
 
 use super::router::{MAX_RETRY_COUNT, Writer};
 use crate::format::node::Route;
-use crate::operation::{Operation, OperationResult, Origin, Redirect, RetryCause};
+use crate::operation::{Operation, OperationResult, Redirect, RetryCause, complete_request};
 use crate::pending::RequestId;
 use crate::routes::LeftLink;
 
@@ -23,17 +23,19 @@ const REVISIT_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Writer {
     /// Routes an operation again that its holder has certainly not applied.
-    pub(super) fn retry_operation(self: &Rc<Self>, mut operation: Operation) {
+    pub(super) fn retry_operation(self: &Rc<Self>, operation: Operation) {
         if operation.set_may_apply(self, false) {
             self.fabric.count_event("operation_retried");
-            operation.is_direct |= operation.retry_count >= DIRECT_RETRY_COUNT;
+            operation
+                .is_direct
+                .update(|it| it || operation.retry_count.get() >= DIRECT_RETRY_COUNT);
             // The cached leaf may have been freed, and its lock then leads to a worker that declines every time.
-            if operation.retry_count > UNCACHED_RETRY_COUNT
-                && operation.retry_count.is_power_of_two()
+            if operation.retry_count.get() > UNCACHED_RETRY_COUNT
+                && operation.retry_count.get().is_power_of_two()
             {
-                operation.linked_leaf = None;
+                operation.get_linked_leaf().take();
                 self.spawn_rerouting(Vec::from_iter(self.route_to_known_holder(operation)), None);
-            } else if let Some(pointer) = operation.linked_leaf.take() {
+            } else if let Some(pointer) = operation.get_linked_leaf().take() {
                 self.route_to_linked_leaf(pointer, operation);
             } else {
                 self.route_operation(operation);
@@ -43,7 +45,7 @@ impl Writer {
 
     /// Routes `operation` to a leaf that the parent did not name. Its retries start there too.
     fn route_to_linked_leaf(self: &Rc<Self>, pointer: Pointer, operation: Operation) {
-        let operation = Operation { linked_leaf: Some(pointer), ..operation };
+        operation.get_linked_leaf().set(Some(pointer));
         if let Some(operation) = self.route_to_known_holder(operation) {
             self.route_to_pointer(pointer, operation);
         }
@@ -68,7 +70,7 @@ impl Writer {
         let Some(refusal_count) = self.worker.pending.count_refusal(id) else { return };
         match self.structure.wait_for_returned_nodes(id, refusal_count).await {
             true => self.route_request(id),
-            false => Origin::Request(id).complete_locally(&self, OperationResult::NoWritableNode),
+            false => complete_request(&self, id, OperationResult::NoWritableNode),
         }
     }
 
@@ -95,10 +97,10 @@ impl Writer {
         link: Option<LeftLink>,
     ) {
         let mut unrouted = Vec::new();
-        for mut operation in operations {
+        for operation in operations {
             operation.count_retry(&self.fabric, RetryCause::StaleRoute);
-            operation.linked_leaf = None;
-            if operation.is_remote() && operation.retry_count >= MAX_RETRY_COUNT {
+            operation.get_linked_leaf().take();
+            if operation.is_remote() && operation.retry_count.get() >= MAX_RETRY_COUNT {
                 self.responder.decline_operation(operation, Redirect::Lock);
             } else if operation.set_may_apply(self, false) {
                 unrouted.extend(self.route_to_known_holder(operation));
@@ -120,10 +122,10 @@ impl Writer {
         let mut chained = Vec::new();
         for (index, operation) in operations.into_iter().enumerate() {
             // A revised forecast can name a leaf left of the key. Its link would lead ever further away.
-            let probe = operation.action.get_probe();
+            let probe = operation.get_probe();
             let link = link.as_ref().filter(|(low, _)| probe.is_before(low));
             let pointer = match link {
-                Some((_, left)) if !should_read_parent(operation.retry_count) => left.pointer,
+                Some((_, left)) if !should_read_parent(operation.retry_count.get()) => left.pointer,
                 _ => {
                     let route = self.read_route(&operation, index == 0, link.is_some()).await;
                     match link {
@@ -134,7 +136,9 @@ impl Writer {
                     }
                 }
             };
-            if operation.retry_count > 1 && link.is_some_and(|(_, left)| left.pointer == pointer) {
+            if operation.retry_count.get() > 1
+                && link.is_some_and(|(_, left)| left.pointer == pointer)
+            {
                 chained.push(operation);
             } else if let Some(operation) = self.route_to_known_holder(operation) {
                 self.route_to_pointer(pointer, operation);
@@ -151,7 +155,7 @@ impl Writer {
         for _ in 0..LINK_READS_PER_RETRY {
             let mut links = self.structure.routes.read_left_links(link.1.pointer).await;
             for operation in std::mem::take(&mut operations) {
-                let probe = operation.action.get_probe();
+                let probe = operation.get_probe();
                 match links.iter().take_while(|(low, _)| probe.is_before(low)).count() {
                     0 => self.route_to_linked_leaf(link.1.pointer, operation),
                     count if count == links.len() => operations.push(operation),
@@ -167,10 +171,10 @@ impl Writer {
 
     /// Returns the route of `operation`. Only the first operation of a batch bypasses the cache.
     async fn read_route(&self, operation: &Operation, is_first: bool, has_link: bool) -> Route {
-        let (routes, probe) = (&self.structure.routes, operation.action.get_probe());
+        let (routes, probe) = (&self.structure.routes, operation.get_probe());
         if !is_first {
             routes.find_route(probe, &mut 0).await
-        } else if operation.retry_count < UNCACHED_RETRY_COUNT || has_link {
+        } else if operation.retry_count.get() < UNCACHED_RETRY_COUNT || has_link {
             routes.refresh_route(probe, &mut 0).await
         } else {
             routes.descend(0, probe, false, &mut 0).await.expect("the root is not a leaf")

@@ -86,7 +86,7 @@ impl Writer {
         // If this worker holds the leaf after all, the answer corrects the hint.
         let holder = self.delegator.find_holder(Probe::at(&write.key));
         if holder.is_none()
-            && self.block_writer.accepts_write(&write)
+            && self.block_writer.accepts_write(write.to_ref())
             && self.locks.find_held_leaf(Probe::at(&write.key)).is_none()
         {
             return self.block_writer.enqueue_write(id);
@@ -135,7 +135,7 @@ impl Writer {
     #[inline]
     pub(super) fn route_operation(self: &Rc<Self>, operation: Operation) {
         let Some(operation) = self.route_to_known_holder(operation) else { return };
-        let route = self.worker.cache.borrow().find_unmarked_route(0, operation.action.get_probe());
+        let route = self.worker.cache.borrow().find_unmarked_route(0, operation.get_probe());
         match route {
             Some(route) => self.route_to_pointer(route.child.pointer, operation),
             None => self.reroute_operations(vec![operation], None),
@@ -148,12 +148,13 @@ impl Writer {
         self: &Rc<Self>,
         operation: Operation,
     ) -> Option<Operation> {
-        let probe = operation.action.get_probe();
+        let probe = operation.get_probe();
         if let Some(state) = self.locks.find_held_leaf(probe) {
             self.route_to_leaf(&state, operation);
             return None;
         }
-        let may_follow_hint = !operation.is_direct && operation.retry_count < MAX_RETRY_COUNT;
+        let may_follow_hint =
+            !operation.is_direct.get() && operation.retry_count.get() < MAX_RETRY_COUNT;
         let destination = may_follow_hint.then(|| self.delegator.find_holder(probe)).flatten();
         let redirect = match (operation.get_remote(), destination) {
             (None, Some(destination)) => {
@@ -161,8 +162,8 @@ impl Writer {
                 return None;
             }
             (None, None) => return Some(operation),
-            (Some(remote), _)
-                if remote.is_redirected
+            (Some(_), _)
+                if operation.is_redirected()
                     && self.may_hold_leaves()
                     && !self.delegator.is_handed_off(probe) =>
             {
@@ -214,16 +215,28 @@ impl Writer {
     }
 
     #[inline]
+    fn may_serve_leaf(&self, state: &NodeLockState) -> bool {
+        self.may_hold_leaves() && !state.is_yielding(self.fabric.get_time())
+    }
+
+    /// The sender of a write waits for a shard without a backup itself, and so knows the outcome.
+    #[inline]
+    pub(super) fn accepts_remote_writes(&self, state: &NodeLockState) -> bool {
+        self.may_serve_leaf(state) && self.session.has_backup(state.pointer.node)
+    }
+
+    #[inline]
     pub(super) fn route_to_leaf(self: &Rc<Self>, state: &Rc<NodeLockState>, operation: Operation) {
-        // The sender of a write waits for a shard without a backup itself, and so knows the outcome.
         if operation.is_remote()
-            && (!self.may_hold_leaves()
-                || state.is_yielding(self.fabric.get_time())
-                || (operation.is_write() && !self.session.has_backup(state.pointer.node)))
+            && !(if operation.is_write() {
+                self.accepts_remote_writes(state)
+            } else {
+                self.may_serve_leaf(state)
+            })
         {
             self.responder.decline_operation(operation, Redirect::Lock);
             return self.locks.release_if_unused(state);
         }
-        self.combiner.enqueue_operation(state, operation);
+        self.combiner.enqueue_operations(state, [operation]);
     }
 }

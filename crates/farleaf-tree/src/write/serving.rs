@@ -3,12 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use smallvec::SmallVec;
-
 use super::router::Writer;
+use super::sorting::sort_operations;
 use crate::delegation::RemoteRequest;
 use crate::operation::Operation;
-use crate::range_map::PREFETCH_GROUP;
 
 impl Writer {
     /// Reads no further request, and waits until those that were read have been routed.
@@ -35,54 +33,47 @@ impl Writer {
     }
 
     async fn receive_requests(self: &Rc<Self>) {
-        let (byte_count, operation_count) = (Cell::new(0), Cell::new(0));
-        let arrivals = RefCell::new(Vec::with_capacity(PREFETCH_GROUP));
-        let handle = |request| {
-            let mut arrivals = arrivals.borrow_mut();
-            match request {
-                RemoteRequest::Operation(operation) => {
-                    operation_count.update(|count| count + 1);
-                    arrivals.push(operation);
-                    if arrivals.len() == PREFETCH_GROUP {
-                        self.route_group(&mut arrivals);
-                    }
-                }
-                RemoteRequest::Release(pointer) => {
-                    self.route_group(&mut arrivals);
-                    self.locks.request_release(pointer);
-                }
-                RemoteRequest::RangeQuery(sender, key) => self.answer_range_query(&sender, &key),
-            }
+        let (arrivals, releases) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
+        let handle = |request: RemoteRequest<'_>| match request {
+            RemoteRequest::Release(pointer) => releases.borrow_mut().push(pointer),
+            RemoteRequest::RangeQuery(sender, key) => self.answer_range_query(sender, key),
         };
+        let byte_count = Cell::new(0);
         let consume = |slot, lease, bytes: &[u8]| {
             byte_count.update(|count| count + bytes.len() as u64);
-            self.responder.decode_requests((slot, lease, bytes), handle)
+            self.responder.decode_requests((slot, lease, bytes), &mut arrivals.borrow_mut(), handle)
         };
-        let mut frame_count = 1;
-        // A few missed chunks do not delay the others. The next poll reads them.
+        let route_requests = || {
+            let count = arrivals.borrow().len() as u64;
+            self.route_arrivals(arrivals.take());
+            releases.take().into_iter().for_each(|pointer| self.locks.request_release(pointer));
+            count
+        };
         let unread_count = self.inbox.poll_doorbells(consume).await;
-        self.route_group(&mut arrivals.borrow_mut());
+        let (mut operation_count, mut frame_count) = (route_requests(), 1);
+        // A few missed chunks do not delay the others. The next poll reads them.
         if unread_count > byte_count.get() / 4 {
             self.inbox.read_announced(consume).await;
-            self.route_group(&mut arrivals.borrow_mut());
-            frame_count += 1;
+            (operation_count, frame_count) = (operation_count + route_requests(), 2);
         }
-        self.update_statistics(|it| it.delegated_frames += frame_count * operation_count.get());
+        self.update_statistics(|it| it.delegated_frames += frame_count * operation_count);
     }
 
-    /// Routes and removes up to [`PREFETCH_GROUP`] `operations`, whose cache misses overlap.
-    fn route_group(self: &Rc<Self>, operations: &mut Vec<Operation>) {
-        if operations.is_empty() {
-            return;
-        }
-        let probes: SmallVec<[_; PREFETCH_GROUP]> =
-            operations.iter().map(|it| it.action.get_probe()).collect();
-        let candidates = self.locks.find_candidate_leaves(&probes);
-        drop(probes);
-        for (operation, state) in operations.drain(..).zip(&candidates) {
-            match state.as_ref().filter(|state| state.starts_below(operation.action.get_probe())) {
-                Some(state) => self.route_to_leaf(state, operation),
-                None => self.route_operation(operation),
+    /// Routes the `operations` of all senders in the order of their keys, with one search for each held leaf.
+    fn route_arrivals(self: &Rc<Self>, mut operations: Vec<Operation>) {
+        sort_operations(&mut operations);
+        let mut operations = operations.into_iter();
+        while let Some(first) = operations.next() {
+            // The order of the keys is not that of the probes below them.
+            let probe = Some(first.get_probe()).filter(|probe| !probe.is_below);
+            let leaf = probe.and_then(|probe| self.locks.find_held_leaf(probe));
+            match leaf.filter(|state| self.accepts_remote_writes(state)) {
+                Some(state) => {
+                    let count = state.count_covered(operations.as_slice(), Operation::get_probe);
+                    let run = std::iter::once(first).chain(operations.by_ref().take(count));
+                    self.combiner.enqueue_operations(&state, run);
+                }
+                None => self.route_operation(first),
             }
         }
     }

@@ -1,0 +1,288 @@
+//! What an operation does to its key, and the request message that encodes it.
+//!
+//! An operation keeps that message as its only copy of the key and the value, so a holder copies neither
+//! between its mailbox and the leaf.
+
+use crate::format::envelope::{Envelope, MAX_ENVELOPE_BYTES, push_batch_id, take_batch_id};
+use crate::format::varint::{push_signed, push_string, take_signed, take_string};
+use crate::key::Probe;
+use crate::request::{BatchStep, ConditionRef, MAX_KEY_BYTES, MAX_VALUE_BYTES, WriteRef};
+
+/// A fence can be one byte longer than a key.
+pub(crate) const MAX_FENCE_BYTES: usize = MAX_KEY_BYTES + 1;
+
+/// The kinds of the messages that are actions. [`crate::message`] has the others.
+pub(crate) const KIND_MASK: u8 = 7;
+const WRITE: u8 = 0;
+const READ: u8 = 1;
+const READ_VALUE: u8 = 6;
+
+/// The kind of a write and the code of its condition. Those of format level 4 share the kind of `READ_VALUE`.
+const CONDITION_MASK: u8 = KIND_MASK | 3 << 3;
+const ALWAYS: u8 = WRITE;
+const ABSENT: u8 = WRITE | 1 << 3;
+const PRESENT: u8 = WRITE | 2 << 3;
+const EQUALS: u8 = WRITE | 3 << 3;
+const INCREMENT: u8 = READ_VALUE | 1 << 3;
+const PREPARE: u8 = READ_VALUE | 2 << 3;
+const REPLACE: u8 = READ_VALUE | 3 << 3;
+
+/// The flags of a write.
+const HAS_VALUE: u8 = 1 << 5;
+const RETURNS_PREVIOUS: u8 = 1 << 6;
+const IS_REDIRECTED: u8 = 1 << 7;
+/// The flags of a read.
+const IS_BELOW: u8 = 1 << 3;
+const IS_BARRIER: u8 = 1 << 4;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Action<'a> {
+    Write(WriteRef<'a>),
+    /// Returns the block that covers `probe`.
+    Read {
+        probe: Probe<'a>,
+        /// A write to the leaf that has returned before this read began must not follow it.
+        is_barrier: bool,
+    },
+    /// Returns the value of this key as the `previous` of a write that was not applied. A block would have
+    /// only the reference to a large value.
+    ReadValue(&'a [u8]),
+}
+
+impl<'a> Action<'a> {
+    #[inline(always)]
+    fn get_key(self) -> &'a [u8] {
+        match self {
+            Self::Write(WriteRef { key, .. })
+            | Self::Read { probe: Probe { key, .. }, .. }
+            | Self::ReadValue(key) => key,
+        }
+    }
+
+    /// Returns the length of its value, or 0.
+    #[inline(always)]
+    fn get_value_length(self) -> usize {
+        if let Self::Write(WriteRef { value: Some(value), .. }) = self { value.len() } else { 0 }
+    }
+
+    /// Returns the length that its message has, unless its condition has an operand.
+    #[inline]
+    pub(crate) fn estimate_length(self) -> usize {
+        self.get_key().len() + self.get_value_length() + 6
+    }
+
+    /// Appends the message. `is_redirected` tells the receiver of a write to lock the leaf if it must.
+    #[inline(always)]
+    pub(crate) fn encode(self, stream: &mut Vec<u8>, is_redirected: bool) {
+        let tag = match self {
+            Self::Write(write) => return encode_write(stream, write, is_redirected),
+            Self::Read { probe, is_barrier } => {
+                READ + u8::from(probe.is_below) * IS_BELOW + u8::from(is_barrier) * IS_BARRIER
+            }
+            Self::ReadValue(_) => READ_VALUE,
+        };
+        stream.push(tag);
+        push_string(stream, self.get_key());
+    }
+
+    /// Removes the fields of the message with `tag` from `stream`. Returns `None` if they are incomplete.
+    #[inline(always)]
+    pub(crate) fn decode(tag: u8, stream: &mut &'a [u8]) -> Option<Self> {
+        Self::decode_after_key(tag, take_string(stream)?, stream)
+    }
+
+    #[inline(always)]
+    fn decode_after_key(tag: u8, key: &'a [u8], stream: &mut &'a [u8]) -> Option<Self> {
+        if tag & KIND_MASK == READ {
+            let probe = Probe { key, is_below: tag & IS_BELOW != 0 };
+            return Some(Self::Read { probe, is_barrier: tag & IS_BARRIER != 0 });
+        } else if tag & CONDITION_MASK == READ_VALUE {
+            return Some(Self::ReadValue(key));
+        }
+        let value = if tag & HAS_VALUE != 0 { Some(take_string(stream)?) } else { None };
+        let condition = match tag & CONDITION_MASK {
+            ALWAYS => ConditionRef::Always,
+            ABSENT => ConditionRef::Absent,
+            PRESENT => ConditionRef::Present,
+            EQUALS => ConditionRef::Equals(take_string(stream)?),
+            INCREMENT => ConditionRef::Increment(take_signed(stream)?),
+            PREPARE => ConditionRef::BatchStep(BatchStep::Prepare),
+            _ => {
+                let (flags, id) = (*stream.split_off_first()?, take_batch_id(stream)?);
+                let (is_committed, is_envelope) = (flags & 1 != 0, flags & 2 != 0);
+                ConditionRef::BatchStep(BatchStep::Replace { id, is_committed, is_envelope })
+            }
+        };
+        let return_previous = tag & RETURNS_PREVIOUS != 0;
+        Some(Self::Write(WriteRef { key, value, condition, return_previous }))
+    }
+
+    /// Returns whether the fields of a decoded action are within their limits.
+    #[inline(always)]
+    pub(crate) fn is_valid(self) -> bool {
+        let Self::Write(write) = self else { return self.get_key().len() <= MAX_FENCE_BYTES };
+        let ConditionRef::BatchStep(_) = write.condition else { return write.validate().is_ok() };
+        let value = write.value.unwrap_or_default();
+        write.key.len() <= MAX_KEY_BYTES
+            && match write.stores_envelope() {
+                true => value.len() <= MAX_ENVELOPE_BYTES && Envelope::decode(value).is_some(),
+                false => value.len() <= MAX_VALUE_BYTES,
+            }
+    }
+}
+
+#[inline(always)]
+fn encode_write(stream: &mut Vec<u8>, write: WriteRef<'_>, is_redirected: bool) {
+    let WriteRef { key, value, condition, return_previous } = write;
+    let condition_code = match condition {
+        ConditionRef::Always => ALWAYS,
+        ConditionRef::Absent => ABSENT,
+        ConditionRef::Present => PRESENT,
+        ConditionRef::Equals(_) => EQUALS,
+        ConditionRef::Increment(_) => INCREMENT,
+        ConditionRef::BatchStep(BatchStep::Prepare) => PREPARE,
+        ConditionRef::BatchStep(BatchStep::Replace { .. }) => REPLACE,
+    };
+    let flags = u8::from(value.is_some()) * HAS_VALUE
+        + u8::from(return_previous) * RETURNS_PREVIOUS
+        + u8::from(is_redirected) * IS_REDIRECTED;
+    stream.push(condition_code | flags);
+    push_string(stream, key);
+    if let Some(value) = value {
+        push_string(stream, value);
+    }
+    match condition {
+        ConditionRef::Equals(expected) => push_string(stream, expected),
+        ConditionRef::Increment(amount) => push_signed(stream, amount),
+        ConditionRef::BatchStep(BatchStep::Replace { id, is_committed, is_envelope }) => {
+            stream.push(u8::from(is_committed) | u8::from(is_envelope) << 1);
+            push_batch_id(stream, id);
+        }
+        _ => {}
+    }
+}
+
+/// The position of a valid action in a buffer of messages, and the facts that need no decoding.
+#[derive(Clone, Copy)]
+pub(crate) struct ActionHeader {
+    key_offset: u32,
+    value_length: u32,
+    key_length: u16,
+    tag: u8,
+    /// Its result depends on the whole current value of its key, and not only on its presence.
+    pub(crate) reads_value: bool,
+}
+
+impl ActionHeader {
+    /// Describes `action`, which has been decoded from the message at `offset` of `messages`.
+    #[inline(always)]
+    pub(crate) fn new(action: Action<'_>, messages: &[u8], offset: usize) -> Self {
+        let key = action.get_key();
+        Self {
+            key_offset: (key.as_ptr().addr() - messages.as_ptr().addr()) as u32,
+            value_length: action.get_value_length() as u32,
+            key_length: key.len() as u16,
+            tag: messages[offset],
+            reads_value: match action {
+                Action::Write(write) => write.needs_value(),
+                Action::Read { .. } => false,
+                Action::ReadValue(_) => true,
+            },
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_key(self, messages: &[u8]) -> &[u8] {
+        let start = self.key_offset as usize;
+        &messages[start..start + self.get_key_length()]
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_action(self, messages: &[u8]) -> Action<'_> {
+        let mut rest = &messages[self.key_offset as usize + self.get_key_length()..];
+        Action::decode_after_key(self.tag, self.get_key(messages), &mut rest)
+            .expect("the message has been decoded before")
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_key_length(self) -> usize {
+        self.key_length.into()
+    }
+
+    /// Returns the length of the value of a write, or 0.
+    #[inline(always)]
+    pub(crate) fn get_value_length(self) -> usize {
+        self.value_length as usize
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_block_read(self) -> bool {
+        self.tag & KIND_MASK == READ
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_write(self) -> bool {
+        !self.is_block_read() && self.tag & CONDITION_MASK != READ_VALUE
+    }
+
+    /// Returns whether its probe is just below its key.
+    #[inline(always)]
+    pub(crate) fn is_below(self) -> bool {
+        self.tag & (KIND_MASK | IS_BELOW) == READ | IS_BELOW
+    }
+
+    /// Returns whether the receiver should lock the leaf if it must. A reader asks only after it has failed to
+    /// catch up.
+    #[inline(always)]
+    pub(crate) fn is_redirected(self) -> bool {
+        self.tag & IS_REDIRECTED != 0 || !self.is_write()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use farleaf_fabric::LeaseId;
+
+    use super::*;
+    use crate::request::BatchId;
+
+    #[test]
+    fn an_action_decodes_whole_or_not_at_all_and_its_header_finds_it() {
+        let (key, id) = (&[5; 200][..], BatchId { lease: LeaseId(9), sequence: 3 });
+        let conditions = [
+            ConditionRef::Always,
+            ConditionRef::Absent,
+            ConditionRef::Present,
+            ConditionRef::Equals(b"old"),
+            ConditionRef::Increment(-70_000),
+            ConditionRef::BatchStep(BatchStep::Prepare),
+            ConditionRef::BatchStep(BatchStep::Replace {
+                id,
+                is_committed: true,
+                is_envelope: false,
+            }),
+        ];
+        let mut actions = vec![
+            Action::ReadValue(b""),
+            Action::Read { probe: Probe::below(b""), is_barrier: false },
+            Action::Read { probe: Probe::at(key), is_barrier: true },
+        ];
+        for condition in conditions {
+            for (value, return_previous) in [(None, true), (Some(&[7; 300][..]), false)] {
+                actions.push(Action::Write(WriteRef { key, value, condition, return_previous }));
+            }
+        }
+        for (action, is_redirected) in actions.iter().flat_map(|&it| [(it, false), (it, true)]) {
+            let mut messages = vec![0xff; 3];
+            action.encode(&mut messages, is_redirected);
+            let decode = |end: usize| Action::decode(messages[3], &mut &messages[4..end]);
+            assert!((4..messages.len()).all(|end| decode(end).is_none()), "{action:?}");
+            let header = ActionHeader::new(decode(messages.len()).unwrap(), &messages, 3);
+            assert_eq!(format!("{:?}", header.get_action(&messages)), format!("{action:?}"));
+            assert_eq!(header.is_write(), matches!(action, Action::Write(_)));
+            assert_eq!(header.is_redirected(), is_redirected || !header.is_write());
+            let is_below = matches!(action, Action::Read { probe, .. } if probe.is_below);
+            assert_eq!(header.is_below(), is_below);
+        }
+    }
+}
