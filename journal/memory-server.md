@@ -110,9 +110,10 @@ completed 1.5 of 5 million ops/s, and all of them with 2 threads. On one machine
 Connection `i` belongs to thread `i` modulo the count. Two busy connections can then share a thread, so the count grows with the highest load of a thread, and
 shrinks only with the sum. This has not been measured on many machines yet.
 
-A thread that waits for a core counts as loaded, so a server that is short of CPU time adds threads, which then make it slower. Three overloaded servers that were
+At first a thread that waited for a core counted as loaded, so a server that was short of CPU time added threads, which made it slower. Three overloaded servers that were
 moved to one busy core after their start, with `--force-torn-reads`, completed 20,000 and 28,000 ops/s in two steps, and had timeouts in 4 of 4 runs. With `--threads 1` they completed 32,000 and 36,000, and had no
 timeout in 3 runs. `--threads 3` had timeouts too, also before this change, so moving the connections is not the cause. No answer was wrong.
+The load is now at most the processor time of the thread. Where the kernel accounts for steal time, that no longer counts either.
 
 The poll of 1 ms was meant for sequential requests, but batches started it too. Now only a frame with up to four data verbs does. These are three
 alternating runs of the parcel mix at 400,000 ops/s for 1.5 s, with 2 workers, and 4 servers on 2 cores. Compilers competed for all cores.

@@ -14,8 +14,26 @@ const MIN_LOAD: f64 = 0.4;
 /// After a change, the connections move and every thread measures its load anew within this time.
 const SETTLING_TIME: Duration = Duration::from_millis(200);
 
+/// The times of one thread between two checks.
+#[derive(Clone, Copy)]
+pub(crate) struct LoadSample {
+    pub(crate) interval: Duration,
+    /// The time in which it waited for work, asleep or polling.
+    pub(crate) wait_time: Duration,
+    pub(crate) processor_time: Duration,
+}
+
+impl LoadSample {
+    /// Returns the fraction of the interval in which the thread has worked. A wait for a core is no work, since
+    /// further threads would only wait too.
+    pub(crate) fn compute_load(self) -> f64 {
+        let work_time = self.interval.saturating_sub(self.wait_time).min(self.processor_time);
+        work_time.div_duration_f64(self.interval)
+    }
+}
+
 pub(crate) struct ThreadScaler {
-    /// By thread, the fraction of its latest interval in which it did not wait.
+    /// By thread, the load of its latest interval.
     loads: Vec<f64>,
     min_count: usize,
     active_count: usize,
@@ -49,8 +67,13 @@ impl ThreadScaler {
         } else {
             count - usize::from(self.get_total_load() < MIN_LOAD * (count - 1) as f64)
         };
-        self.active_count = needed_count.clamp(self.min_count, self.loads.len());
-        if self.active_count != count {
+        self.set_active_count(needed_count, now);
+    }
+
+    /// The count stays within its bounds.
+    pub(crate) fn set_active_count(&mut self, count: usize, now: Timestamp) {
+        let count = count.clamp(self.min_count, self.loads.len());
+        if std::mem::replace(&mut self.active_count, count) != count {
             self.next_change_at = now + SETTLING_TIME;
         }
     }
@@ -94,6 +117,21 @@ mod tests {
     fn two_busy_connections_get_separate_threads() {
         let counts = list_counts(&mut ThreadScaler::new(1, MAX_COUNT), &[0.6, 0.0, 0.6], 100);
         assert_eq!(counts[50..], [3; 50]);
+    }
+
+    #[test]
+    fn an_overloaded_server_adds_threads_only_while_they_get_cores() {
+        for (core_count, expected) in [(0.3, 1), (2.0, 3), (8.0, MAX_COUNT)] {
+            let (mut scaler, interval) = (ThreadScaler::new(1, MAX_COUNT), SETTLING_TIME);
+            for step in 0..20 {
+                let count = scaler.active_count;
+                let processor_time = interval.mul_f64(f64::min(core_count / count as f64, 1.0));
+                let sample = LoadSample { interval, wait_time: Duration::ZERO, processor_time };
+                scaler.loads[..count].fill(sample.compute_load());
+                scaler.record_load(0, sample.compute_load(), Timestamp(0) + interval * step);
+            }
+            assert_eq!(scaler.active_count, expected, "{core_count} cores");
+        }
     }
 
     #[test]
