@@ -64,7 +64,7 @@ That left the last tick open, and this page claimed that closing it needs a thir
 - **The first seeds did not test mailboxes.** 1,500 seeds missed `mailbox-without-stamp`. The simulator's slots of 256 KiB have a short lock list, so their mailboxes began
   within the logged bytes. Seeds with a disk now use the production size. With that, and with disks that stall before they lose power, seed 150 caught it.
 - **A checkpoint that ignored the log passed 1,500 seeds.** Probably the extra bytes are nearly always a whole commit under a durable lock, which recovery accepts. The rule
-  belongs to the driver of the log, so the simulator has no seeded bug for it.
+  belongs to the driver of the log, so its seeded bug `checkpoint-before-log` is in a test of the real threads, as is `store-outside-log-lock` for the order of the memory.
 - **At first a server with a log tore no packet of a `WRITE`,** because a checkpoint between two torn steps would have kept half of it. With durability as the default,
   `chaos` and the audit then tore no write at all, and torn reads cannot show a new word to one read and an old one to the next. A torn packet is now logged whole before its first
   word is stored, and a checkpoint logs the rest of each torn packet again after its position.

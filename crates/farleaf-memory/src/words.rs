@@ -111,3 +111,24 @@ pub(crate) fn store_words(words: &[AtomicU64], data: &[u8]) {
 pub(crate) fn prefetch_words(words: &[AtomicU64]) {
     farleaf_fabric::prefetch(&words[..words.len().min(MAX_PREFETCH_WORDS)]);
 }
+
+/// Returns the byte ranges of `data` that differ from `words`. A range includes each single equal word between two
+/// others, since a further record would start with a word too.
+#[inline]
+pub(crate) fn list_changed_runs(
+    words: &[AtomicU64],
+    data: &[u8],
+) -> impl Iterator<Item = Range<usize>> {
+    let (new_words, mut index) = (&data.as_chunks().0[..words.len()], 0);
+    let is_changed = move |index: usize| {
+        index < words.len() && words[index].load(Relaxed).to_le_bytes() != new_words[index]
+    };
+    std::iter::from_fn(move || {
+        let start = (index..words.len()).find(|&index| is_changed(index))?;
+        index = start + 1;
+        while is_changed(index) || is_changed(index + 1) {
+            index += 1;
+        }
+        Some(start * WORD_BYTES..index * WORD_BYTES)
+    })
+}

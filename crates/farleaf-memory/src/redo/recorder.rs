@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farleaf_fabric::wire::{LogTrailer, MAX_UNSYNCED_RANGES, Verb, WORD_BYTES, encode_notice};
+use farleaf_fabric::wire::{LogTrailer, MAX_UNSYNCED_RANGES, Verb, encode_notice};
 use farleaf_fabric::{Address, Region, SeededBug, StartId};
 
 use super::{Record, RedoLog, Tail};
 use crate::memory::Memory;
+use crate::words::list_changed_runs;
 
 /// What the replies of one connection depend on.
 #[derive(Default)]
@@ -119,6 +120,10 @@ impl<'a> Recorder<'a> {
                 && address.region == Region::Scratch)
         {
             self.log_change(verb);
+            if self.log.has_bug(SeededBug("store-outside-log-lock")) {
+                self.tail = None;
+                std::thread::yield_now();
+            }
         } else if !self.log.has_bug(SeededBug("mailbox-without-stamp")) {
             // An answer in a mailbox acknowledges the commit that precedes it on this connection.
             self.log.stamps.raise_stamps(address, length, self.dependencies.position);
@@ -129,12 +134,13 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    /// Locks the tail, and appends the record of `verb` unless it changes nothing.
+    /// Locks the tail, and appends the words that `verb` changes.
     #[inline]
     fn log_change(&mut self, verb: Verb<'_>) {
         let (address, length) = verb.get_extent();
         let tail = self.tail.get_or_insert_with(|| self.log.lock_tail());
-        let load_word = || self.memory.get_validated_words(address, length)[0].load(Relaxed);
+        let words = self.memory.get_validated_words(address, length);
+        let load_word = || words[0].load(Relaxed);
         let data: Option<&[u8]> = match verb {
             Verb::Write { data, .. } => Some(data),
             Verb::CompareAndSwap { expected, new, .. }
@@ -147,14 +153,20 @@ impl<'a> Recorder<'a> {
             }
             _ => None,
         };
-        let is_change = |data: &&[u8]| length != WORD_BYTES || **data != load_word().to_le_bytes();
+        let earlier_position = tail.position;
+        if let Some(data) = data {
+            for run in list_changed_runs(words, data) {
+                let (address, data) = (address.add_offset(run.start as u64), &data[run]);
+                tail.append_record(Record::Store { address, data });
+            }
+        }
         let position = &mut self.dependencies.position;
-        if let Some(data) = data.filter(is_change) {
-            *position = tail.append_record(Record::Store { address, data });
+        if tail.position > earlier_position {
+            *position = tail.position;
             self.log.stamps.raise_stamps(address, length, *position);
             self.has_appended = true;
         } else {
-            // The client relies on the word, which an earlier verb has stored.
+            // The client relies on the words, which earlier verbs have stored.
             *position = self.log.stamps.get_max_stamp(address, length).max(*position);
         }
     }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use farleaf_fabric::SeededBug;
 use farleaf_socket::start_thread;
 use rayon::ThreadPool;
 
@@ -250,6 +251,9 @@ impl Pacer for LogPacer<'_> {
 
     fn wait_for_log(&mut self) -> io::Result<u64> {
         let position = self.shared.get_log().get_end_position();
+        if self.shared.get_log().has_bug(SeededBug("checkpoint-before-log")) {
+            return Ok(position);
+        }
         self.shared.update_state(|state| state.awaited_position = position);
         self.shared.wait_until(|state| state.tail.position >= position)?.awaited_position = 0;
         Ok(position)

@@ -11,7 +11,7 @@ use farleaf_fabric::wire::{
     LogTrailer, MAX_LOG_POSITIONS, ReplyHeader, RequestHeader, SAVED_SCRATCH_BYTES, Verb,
     encode_log_positions, encode_notice,
 };
-use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId, Timestamp};
+use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, SeededBug, StartId, Timestamp};
 use farleaf_memory::{
     Connection, Execution, Memory, MemoryOptions, PAGE_BYTES, RedoLog, Replay, Request, Server,
     ServerOptions, Step,
@@ -99,6 +99,23 @@ fn a_verb_that_changes_nothing_depends_on_the_word_that_it_finds() {
         let position = memory.get_log().unwrap().get_end_position();
         assert!(run_logged(&mut second, &[verb]).0, "{verb:?}");
         assert_eq!(memory.get_log().unwrap().get_end_position(), position);
+    }
+}
+
+#[test]
+fn a_write_logs_only_the_words_that_it_changes() {
+    let memory = create_logged_memory();
+    let (mut writer, log) = (open_connection(&memory, 1), memory.get_log().unwrap());
+    // Each record has one word before its data.
+    for (words, expected_word_count) in [
+        ([0, 1, 1, 0, 0, 0, 0, 1_u64], 3 + 2),
+        ([0, 1, 1, 0, 0, 0, 0, 1], 0),
+        ([2, 1, 2, 0, 0, 0, 0, 1], 4),
+    ] {
+        let (position, data) = (log.get_end_position(), words.map(u64::to_le_bytes));
+        let write = Verb::Write { address: locate_data(0), data: data.as_flattened() };
+        assert!(run_logged(&mut writer, &[write]).0);
+        assert_eq!(log.get_end_position() - position, expected_word_count * 8, "{words:?}");
     }
 }
 
@@ -220,6 +237,8 @@ fn run_random_step(memory: &Arc<Memory>, connections: &mut Vec<Connection>, rand
     let address = Address { region, offset: random.u64(..size / 8) * 8 };
     let data = &mut vec![0; (random.u64(..2000) * 8).min(size - address.offset) as usize];
     random.fill(data);
+    // Many words then equal those that they replace.
+    data.chunks_mut(8).filter(|_| random.u8(..3) > 0).for_each(|word| word.fill(0));
     match random.u8(..100) {
         0 => _ = connection.run_call(Call::Reset { incarnation, epoch }),
         1..3 => {
@@ -363,7 +382,15 @@ fn a_full_log_holds_frames_back_without_ending_their_lease() {
 
 #[test]
 fn the_log_has_the_order_in_which_threads_change_a_word() {
+    assert!(check_order_of_increments(None));
+    wait_until(|| !check_order_of_increments(Some(SeededBug("store-outside-log-lock"))));
+}
+
+/// Returns whether each prefix of the log has as many increments as records.
+fn check_order_of_increments(seeded_bug: Option<SeededBug>) -> bool {
     let memory = create_logged_memory();
+    seeded_bug.inspect(|&bug| memory.get_log().unwrap().enable_bug(bug));
+    let increment_count = if seeded_bug.is_some() { 50 } else { 20_000 };
     let checkpoint = memory.begin_checkpoint();
     let connections = [1, 2, 3, 4].map(|id| connect(&memory).with_lease(id));
     std::thread::scope(|scope| {
@@ -372,16 +399,17 @@ fn the_log_has_the_order_in_which_threads_change_a_word() {
                 Verb::FetchAndAdd { address: locate_data(0), addend: 1 },
                 create_read(locate_data(0)),
             ];
-            scope.spawn(move || (0..20_000).for_each(|_| _ = connection.run_verbs(&verbs)));
+            scope
+                .spawn(move || (0..increment_count).for_each(|_| _ = connection.run_verbs(&verbs)));
         }
     });
     let (position, block) = sync_log(memory.get_log().unwrap());
     const RECORD_BYTES: usize = 16;
-    let first_end = block.len() - 80_000 * RECORD_BYTES;
+    let first_end = block.len() - 4 * increment_count * RECORD_BYTES;
     let next = Memory::new(OPTIONS, INCARNATION).unwrap();
     let mut replay = Replay::new(&next, checkpoint.position, &checkpoint.state).unwrap();
-    for count in 0..=80_000 {
+    (0..=4 * increment_count).all(|count| {
         replay.apply_block(position, &block[..first_end + count * RECORD_BYTES]).unwrap();
-        assert_eq!(next.get_words(locate_data(0), 8).unwrap()[0].load(Relaxed), count as u64);
-    }
+        next.get_words(locate_data(0), 8).unwrap()[0].load(Relaxed) == count as u64
+    })
 }

@@ -81,6 +81,14 @@ struct State {
     calls_until_failure: Option<usize>,
     has_failed: bool,
     missing_sync: Option<MissingSync>,
+    observer: Option<Arc<dyn Fn(Barrier) + Send + Sync>>,
+}
+
+/// A call that makes bytes durable.
+#[derive(Clone, Copy)]
+pub(super) enum Barrier {
+    Sync,
+    DurableWrite { offset: u64 },
 }
 
 impl State {
@@ -133,6 +141,16 @@ impl Disk {
     pub(super) fn fail_after(&self, call_count: Option<usize>) {
         let mut state = self.lock_state();
         (state.calls_until_failure, state.has_failed) = (call_count, false);
+    }
+
+    /// Makes the calling thread of each later barrier run `observer` first.
+    pub(super) fn set_observer(&self, observer: impl Fn(Barrier) + Send + Sync + 'static) {
+        self.lock_state().observer = Some(Arc::new(observer));
+    }
+
+    fn report_barrier(&self, barrier: Barrier) {
+        let observer = self.lock_state().observer.clone();
+        observer.inspect(|observer| observer(barrier));
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -233,6 +251,7 @@ impl Device for OpenFile {
     }
 
     fn write_durably(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.report_barrier(Barrier::DurableWrite { offset });
         let mut state = self.disk.lock_state();
         state.write(self.index, check_alignment(offset, bytes), bytes)?;
         if state.missing_sync != Some(MissingSync::Write) {
@@ -248,6 +267,7 @@ impl Device for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.disk.report_barrier(Barrier::Sync);
         let mut state = self.disk.lock_state();
         state.count_call()?;
         if state.missing_sync != Some(MissingSync::File) {

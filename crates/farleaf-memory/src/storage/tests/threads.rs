@@ -1,16 +1,19 @@
 //! The threads of a running server, on a small ring.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use farleaf_fabric::Region;
+use farleaf_fabric::{Region, SeededBug};
 use fastrand::Rng;
 
-use super::disk::Disk;
+use super::disk::{Barrier, Disk};
 use super::server::{OPTIONS, Server, Snapshot};
 use crate::memory::Memory;
 use crate::redo::{Dependencies, Recorder};
 use crate::storage::image::Image;
+use crate::storage::root::LOG_FILE_OFFSET;
 use crate::storage::writers::Writers;
 
 fn start_writers(disk: &Disk) -> (Arc<Memory>, Writers) {
@@ -52,6 +55,43 @@ fn a_client_that_outruns_the_checkpoints_waits_and_loses_nothing() {
     drop(writers);
     disk.lose_power(random);
     assert!(Server::start(&disk, random).unwrap().workload.confirmed == Snapshot::read(&memory));
+}
+
+/// Writes pages beside a slow log, and returns whether one of `root_count` roots was written before the log had
+/// every change that its pages may have.
+fn check_early_root(seeded_bug: Option<SeededBug>, root_count: usize) -> bool {
+    let (disk, random) = (Disk::new(None), &mut Rng::with_seed(2));
+    let (memory, _writers) = start_writers(&disk);
+    seeded_bug.inspect(|&bug| memory.get_log().unwrap().enable_bug(bug));
+    let (sender, receiver) = mpsc::channel();
+    let (observed_memory, position_at_sync) = (memory.clone(), AtomicU64::new(0));
+    disk.set_observer(move |barrier| {
+        let log = observed_memory.get_log().unwrap();
+        match barrier {
+            Barrier::Sync => position_at_sync.store(log.get_end_position(), Relaxed),
+            Barrier::DurableWrite { offset: ..LOG_FILE_OFFSET } => {
+                _ = sender.send(log.get_durable_position() < position_at_sync.load(Relaxed));
+            }
+            Barrier::DurableWrite { .. } => std::thread::sleep(Duration::from_millis(2)),
+        }
+    });
+    (0..root_count).any(|_| {
+        let mut is_early = None;
+        wait_until(|| {
+            if !memory.get_log().unwrap().is_full() {
+                write_page(&memory, random);
+            }
+            is_early = receiver.try_recv().ok();
+            is_early.is_some()
+        });
+        is_early == Some(true)
+    })
+}
+
+#[test]
+fn a_checkpoint_is_committed_only_after_the_log_has_the_changes_of_its_pages() {
+    assert!(!check_early_root(None, 20));
+    assert!(check_early_root(Some(SeededBug("checkpoint-before-log")), 1000));
 }
 
 #[test]
