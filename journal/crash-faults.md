@@ -34,3 +34,8 @@ A server that rejects its image starts empty, and the other replicas then hide t
 
 `chaos` keeps each image as an open file without a name, so that a killed run leaves nothing behind. It first copied that file for each start. It now
 gives the server a link to `/proc/PID/fd/N`, so the server resumes from the very file that it crashed on.
+
+## A gap of 9 s in the writes
+
+Three of four audits with crashes reported 8.9 to 9.1 s without an acknowledged write, and the first guess was a slow restart. No crash was near any of them. Each gap lay inside the scenario that pauses two memory servers for 10.5 s,
+in which the pool stops by design, and ended with that pause. The fourth run had not drawn that scenario. Three runs of 30 s with `--crashes` had gaps of 1.5, 1.5 and 2.0 s, where the victims stay down for up to 1.8 s.
