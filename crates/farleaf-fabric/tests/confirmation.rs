@@ -62,6 +62,18 @@ fn a_provisional_reply_frees_the_link_and_completes_only_unordered_reads_of_dura
 }
 
 #[test]
+fn a_provisional_ticket_succeeds_with_its_reply() {
+    let link = create_link();
+    let reads = [0, 1].map(|_| link.read(ADDRESS, 8));
+    let provisional = reads[1].clone().into_provisional();
+    link.take_request().unwrap();
+    assert!(provisional.clone().now_or_never().is_none());
+    answer_frame(&link, &[[1; 8], [2; 8]].concat(), Some(0..16), [100, 50]);
+    assert!(reads.iter().all(|read| read.get_data().is_none()));
+    assert_eq!(provisional.now_or_never().unwrap().unwrap()[..], [2; 8]);
+}
+
+#[test]
 fn a_later_reply_confirms_frames_and_control_calls_in_order() {
     let link = create_link();
     let write = link.write_word(ADDRESS, 1);

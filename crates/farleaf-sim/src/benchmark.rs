@@ -10,7 +10,7 @@ use farleaf_membership::Status;
 
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::cost::StepCost;
-use crate::network::{LinkSpeed, LinkVariation, Network, ServerId, Slowdown, Stalls};
+use crate::network::{DiskOptions, LinkSpeed, LinkVariation, Network, ServerId, Slowdown, Stalls};
 use crate::runner::WorkloadRunner;
 
 /// The round trip of the phases that are not measured.
@@ -83,6 +83,8 @@ pub struct BenchmarkOptions {
     pub preloads_cache: bool,
     /// The processor time of the workers, as a percentage of that on a real core. Without one they take none.
     pub processor_percent: Option<u64>,
+    /// The sync time of the redo logs. Without one the servers have no log.
+    pub sync_time: Option<Duration>,
     /// Offered operations per second.
     pub rate: f64,
     /// Whether `warmup` is preceded by periods of its length at 25%, 50% and 75% of `rate`.
@@ -128,6 +130,7 @@ impl BenchmarkOptions {
             server_stalls: None,
             preloads_cache: true,
             processor_percent: None,
+            sync_time: None,
             rate: 7e6,
             has_ramp: false,
             warmup: Duration::from_millis(100),
@@ -208,6 +211,8 @@ impl BenchmarkOptions {
         options.network.memory.capacity_bytes = self.capacity_bytes / self.server_count as u64;
         options.network.memory.scratch_slot_count = 2048;
         options.network.memory.scratch_slot_bytes = 2 << 20;
+        options.network.disk =
+            self.sync_time.map(|sync_time| DiskOptions { sync_time, log_bytes: 4 << 30 });
         options.engine.preload_cache = self.preloads_cache;
         Cluster::new(self.seed, options)
     }

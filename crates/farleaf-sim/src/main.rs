@@ -73,6 +73,9 @@ struct BenchmarkArguments {
     /// Give the work of each compute server this percentage of its time on a real core [default: no time].
     #[arg(long, value_name = "PERCENT")]
     processor_time: Option<u64>,
+    /// Give each memory server a redo log whose syncs take this long [default: no log].
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    sync_time: Option<Duration>,
     /// Operations per second.
     #[arg(long, value_name = "N", value_parser = parse_count)]
     rate: Option<u64>,
@@ -120,6 +123,7 @@ impl BenchmarkArguments {
         options.warmup = self.warmup.unwrap_or(options.warmup);
         options.duration = self.duration.unwrap_or(options.duration);
         options.processor_percent = self.processor_time;
+        options.sync_time = self.sync_time;
         options.settling_time = self.settling_time.unwrap_or_default();
         BenchmarkOptions {
             has_ramp: self.ramp,

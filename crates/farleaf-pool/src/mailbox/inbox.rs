@@ -199,7 +199,10 @@ impl Inbox {
         self.update_senders();
         let own_slot = session.lease.slots[self.home];
         let address = session.scratch.locate_doorbell(own_slot, Channel::Requests, 0);
-        let doorbells = self.get_link().read(address, self.senders.borrow().len() * WORD_BYTES);
+        let doorbells = self
+            .get_link()
+            .read(address, self.senders.borrow().len() * WORD_BYTES)
+            .into_provisional();
         let allowance = READ_AHEAD_ALLOWANCE / session.directory.get_lease_count() as u64;
         let delay = self.get_link().get_queueing_delay();
         self.read_rings(|read_ahead| read_ahead.get_length(now, next_poll_at, allowance, delay))
@@ -252,7 +255,7 @@ impl Inbox {
             let extra_length = get_extra_length(&sender.read_ahead);
             sender.reader.post_read(&self.session, sender.requests, extra_length);
         }
-        wait_for_reply(self.get_link().ping()).await;
+        wait_for_reply(self.get_link().ping().into_provisional()).await;
     }
 
     fn deliver_chunks(&self, consume: &mut impl FnMut(u32, LeaseId, &[u8]) -> usize) -> u64 {
@@ -262,7 +265,7 @@ impl Inbox {
             if reader.is_reading()
                 && let Some(offset_write) = reader.finish_read(&self.session, *requests)
             {
-                self.offset_write.replace(Some(offset_write));
+                self.offset_write.replace(Some(offset_write.into_provisional()));
                 let consumed_count = consume(requests.writer_slot, *lease, &reader.unconsumed);
                 reader.unconsumed.drain(..consumed_count);
             }

@@ -257,7 +257,9 @@ impl StreamReader {
         let positions = self.read_position..self.read_position + length.min(ring.get_capacity());
         let mut pieces = ring.split_range(positions).map(|(offset, length)| {
             let address = session.scratch.locate(stream.writer_slot, offset);
-            stream.get_link(session).read(address, length)
+            let read = stream.get_link(session).read(address, length);
+            // An answer acknowledges a commit, which must be durable. A request depends on nothing.
+            if stream.channel == Channel::Requests { read.into_provisional() } else { read }
         });
         self.pieces = [pieces.next(), pieces.next()];
     }

@@ -52,6 +52,26 @@ fn a_lookup_waits_for_no_sync_of_another_key() {
 }
 
 #[test]
+fn a_holder_receives_requests_while_its_frames_wait_for_a_sync() {
+    let is_received = |index: &usize| {
+        let mut cluster = create_cluster(1, SMALL_DISK, None);
+        let workers = cluster.connect_workers(3);
+        Load::from_inserts(KeyOrder::Ascending, 1, 2).run_requests(&mut cluster, 60);
+        let holder = cluster.find_busiest_holder();
+        let sender = workers.into_iter().find(|&worker| worker != holder).unwrap();
+        cluster.network.set_disk_stalled(cluster.get_servers()[*index], true);
+        cluster.submit(holder, create_put(b"\xfe", b"value"));
+        cluster.run_for(Duration::from_millis(5));
+        let served_count = cluster.get_statistics(holder).delegated_served;
+        cluster.submit(sender, create_put(b"\xff", b"value"));
+        cluster.run_until(Duration::from_millis(10), |it| {
+            it.get_statistics(holder).delegated_served > served_count
+        })
+    };
+    assert_eq!((0..4).filter(is_received).count(), 4);
+}
+
+#[test]
 fn an_idle_pool_writes_no_log() {
     let mut cluster = create_cluster(1, SLOW_DISK, None);
     let worker = cluster.connect_workers(3)[0];
