@@ -158,6 +158,20 @@ def test_a_data_directory_opens_before_and_after_the_upgrade(
             assert_entries_equal(pool, EXECUTABLE, expected)
 
 
+def test_an_upgraded_pool_gets_zones_and_survives_the_loss_of_one(tmp_path: Path) -> None:
+    with reserve_addresses(6) as addresses:
+        expected = write_pool(addresses, tmp_path)
+        with (
+            run_memory_servers(EXECUTABLE, addresses[:2], tmp_path, "a") as pool,
+            run_memory_servers(EXECUTABLE, addresses[2:4], tmp_path, "b"),
+        ):
+            with run_memory_servers(EXECUTABLE, addresses[4:], tmp_path, "c"):
+                assert "`farleaf upgrade`" in get_refusal(pool, EXECUTABLE, "apply-zones", tmp_path)
+                pool.run_program(EXECUTABLE, "upgrade")
+                assert "3 zones" in pool.run_program(EXECUTABLE, "apply-zones")
+            assert_entries_equal(pool, EXECUTABLE, expected)
+
+
 def test_a_dump_restores(tmp_path: Path) -> None:
     expected, path = create_entries(), tmp_path / "index.dump"
     with start_cluster(None, OLD_EXECUTABLE) as cluster:

@@ -64,6 +64,7 @@ pub(crate) struct Cluster {
     assignment: Assignment,
     recorder: Arc<Recorder>,
     network: Network,
+    zone_count: usize,
     // Compute servers are dropped first, so that they log no loss of the memory servers.
     compute_servers: Vec<ComputeServer>,
     memory_servers: Vec<MemoryServer>,
@@ -79,7 +80,9 @@ impl Cluster {
         assignment: Assignment,
         recorder: Arc<Recorder>,
     ) -> Result<Self> {
-        let mut memory_settings = MemorySettings::new(settings.capacity);
+        let zone_count = settings.get_zone_count();
+        let mut memory_settings =
+            MemorySettings { zone_count, ..MemorySettings::new(settings.capacity) };
         memory_settings
             .extra_arguments
             .extend(settings.torn_reads.then(|| "--force-torn-reads".into()));
@@ -92,13 +95,14 @@ impl Cluster {
             assignment,
             recorder,
             network: Network::default(),
+            zone_count,
             compute_servers: Vec::new(),
             memory_servers: Vec::new(),
             disruptions: Vec::new(),
             image_copy: None,
         };
-        for _ in 0..settings.memory_servers {
-            cluster.start_memory_server()?;
+        for index in 0..settings.memory_servers {
+            cluster.start_memory_server(index)?;
         }
         admin::format_pool(&cluster.create_options())?;
         Ok(cluster)
@@ -112,9 +116,9 @@ impl Cluster {
         Options::new(self.list_memory_addresses())
     }
 
-    /// Starts a memory server that is not in the pool yet, and returns its address.
-    pub(crate) fn start_memory_server(&mut self) -> Result<String> {
-        let process = self.memory_launcher.start_node(None)?;
+    /// Starts a memory server that is not in the pool yet, in the zone of `index`, and returns its address.
+    pub(crate) fn start_memory_server(&mut self, index: usize) -> Result<String> {
+        let process = self.memory_launcher.start_node(index, None)?;
         let proxy = self.network.start_proxy(process.node.get_address().parse()?)?;
         let address = proxy.get_address().to_string();
         self.memory_servers.push(MemoryServer { process, proxy });
@@ -144,12 +148,26 @@ impl Cluster {
             indexes.iter().try_for_each(|&it| self.memory_servers[it].process.fail_writes())?;
             thread::sleep(WRITE_FAILURE_PERIOD);
         }
-        // A kill returns only when the memory of the process is freed, and the others must not run meanwhile.
-        indexes.iter().for_each(|&index| self.get_process(Target::Memory(index)).pause());
-        for &index in indexes {
-            self.inject_disruption(Disruption::Crash(index))?;
-        }
+        self.inject_together(&Vec::from_iter(indexes.iter().copied().map(Disruption::Crash)))?;
         Ok(start)
+    }
+
+    /// Returns the time at which the first of `disruptions` began.
+    pub(crate) fn inject_together(&mut self, disruptions: &[Disruption]) -> Result<Duration> {
+        let start = self.assignment.clock.get_time();
+        // A kill returns only when the memory of the process is freed, and the others must not run meanwhile.
+        for target in self.list_targets() {
+            if disruptions.iter().any(|disruption| disruption.ends_process(target)) {
+                self.get_process(target).pause();
+            }
+        }
+        disruptions.iter().try_for_each(|&it| self.inject_disruption(it).map(drop))?;
+        Ok(start)
+    }
+
+    fn list_targets(&self) -> Vec<Target> {
+        let compute_targets = (0..self.compute_servers.len()).map(Target::Compute);
+        compute_targets.chain((0..self.memory_servers.len()).map(Target::Memory)).collect()
     }
 
     /// Returns how many of the memory servers at `indexes` are writing a checkpoint.
@@ -171,10 +189,11 @@ impl Cluster {
 
     /// Starts the servers from their images, and then makes all of them reachable.
     fn resume_memory_servers(&mut self, indexes: Range<usize>) -> Result<()> {
+        let start_node = |index: usize| {
+            self.memory_launcher.start_node(index, Some(&self.memory_servers[index].process.image))
+        };
+        let nodes: Vec<_> = indexes.clone().map(start_node).collect::<Result<_>>()?;
         let servers = &mut self.memory_servers[indexes];
-        let start_node =
-            |it: &MemoryServer| self.memory_launcher.start_node(Some(&it.process.image));
-        let nodes: Vec<_> = servers.iter().map(start_node).collect::<Result<_>>()?;
         servers.iter_mut().zip(nodes).try_for_each(|(server, node)| server.replace_node(node))
     }
 
@@ -215,11 +234,21 @@ impl Cluster {
                 | Disruption::Pause(target)
                 | Disruption::Cut(target, _) => target == Target::Compute(index),
                 Disruption::CutLink { compute, .. } => compute == index,
+                // The pool evicts a zone that has cut itself off, or either side of a cut between two zones.
+                Disruption::CutZones { compute, zone_mask } => {
+                    compute == index && (zone_mask.count_ones() > 1 || !self.has_isolated_zone())
+                }
                 Disruption::Stop(_) | Disruption::Crash(_) | Disruption::RestoreImage(_) => false,
             })
         };
         let servers = self.compute_servers.iter().enumerate();
         servers.filter(|(index, _)| !is_victim(*index)).map(|(_, server)| server.stream).collect()
+    }
+
+    fn has_isolated_zone(&self) -> bool {
+        (self.disruptions.iter()).any(
+            |it| matches!(it, Disruption::CutZones { zone_mask, .. } if zone_mask.count_ones() > 1),
+        )
     }
 
     /// Returns the time at which the disruption began.
@@ -247,7 +276,7 @@ impl Cluster {
             }
             Disruption::RestoreImage(index) => {
                 let image = self.image_copy.take().expect("an earlier step has copied the image");
-                let node = self.memory_launcher.start_node(Some(&image))?;
+                let node = self.memory_launcher.start_node(index, Some(&image))?;
                 self.memory_servers[index].replace_node(node)?;
             }
             Disruption::Pause(target) => self.get_process(target).pause(),
@@ -255,19 +284,27 @@ impl Cluster {
             Disruption::CutLink { compute, memory, direction } => {
                 self.add_cut(&[Target::Compute(compute), Target::Memory(memory)], direction)?;
             }
+            Disruption::CutZones { compute, zone_mask } => {
+                let indexes = (0..self.memory_servers.len())
+                    .filter(|it| zone_mask >> (it % self.zone_count) & 1 == 1);
+                let ends: Vec<_> =
+                    indexes.map(Target::Memory).chain([Target::Compute(compute)]).collect();
+                self.add_cut(&ends, None)?;
+            }
         }
         Ok(clock.get_time())
     }
 
-    /// Cuts the links that have all of `ends`.
+    /// Cuts the links between the compute server and the memory servers of `ends`. A missing kind stands for all.
     fn add_cut(&mut self, ends: &[Target], direction: Option<Direction>) -> Result<()> {
         let mut cut = Cut { direction, ..Cut::default() };
         for &end in ends {
             match end {
                 Target::Compute(_) => cut.process_id = Some(self.get_process(end).get_id()),
-                Target::Memory(index) => {
-                    cut.proxy = Some(self.memory_servers[index].proxy.get_address())
-                }
+                Target::Memory(index) => cut
+                    .proxies
+                    .get_or_insert_default()
+                    .push(self.memory_servers[index].proxy.get_address()),
             }
         }
         Ok(self.network.add_cut(cut)?)
@@ -284,14 +321,17 @@ impl Cluster {
                 }
                 Disruption::Kill(Target::Memory(index)) => {
                     self.memory_servers[index]
-                        .replace_node(self.memory_launcher.start_node(None)?)?;
+                        .replace_node(self.memory_launcher.start_node(index, None)?)?;
                 }
                 Disruption::Stop(index) => {
                     self.resume_memory_servers(self.select_memory_servers(index))?
                 }
                 Disruption::Crash(index) => self.resume_memory_servers(index..index + 1)?,
                 Disruption::Pause(target) => self.get_process(target).resume(),
-                Disruption::Cut(..) | Disruption::CutLink { .. } | Disruption::RestoreImage(_) => {}
+                Disruption::Cut(..)
+                | Disruption::CutLink { .. }
+                | Disruption::CutZones { .. }
+                | Disruption::RestoreImage(_) => {}
             }
         }
         Ok(())
@@ -306,8 +346,7 @@ impl Cluster {
 
     /// Fails if a process has ended that no disruption killed or stopped.
     pub(crate) fn check_processes(&mut self) -> Result<()> {
-        let compute_targets = (0..self.compute_servers.len()).map(Target::Compute);
-        for target in compute_targets.chain((0..self.memory_servers.len()).map(Target::Memory)) {
+        for target in self.list_targets() {
             if let Some(status) = self.get_process(target).get_exit_status()
                 && !self.disruptions.iter().any(|disruption| disruption.ends_process(target))
             {

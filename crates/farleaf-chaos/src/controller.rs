@@ -91,6 +91,9 @@ impl Controller<'_> {
                 Step::Inject(disruption) => {
                     starts.push(self.cluster.inject_disruption(disruption)?)
                 }
+                Step::InjectAll(ref disruptions) => {
+                    starts.push(self.cluster.inject_together(disruptions)?)
+                }
                 Step::Sleep(duration) => self.sleep_until(self.clock.get_time() + duration)?,
                 Step::WaitForRedundancy => self.wait_for_redundancy(false)?,
                 Step::Reverse => self.cluster.reverse_disruptions()?,
@@ -130,15 +133,27 @@ impl Controller<'_> {
             used_bytes,
         };
         eprintln!("fault {}: {record}", self.faults.len() + 1);
-        let bound = self.settings.lock_bound;
-        if let Some(time) = locks_free.filter(|&time| time > bound) {
-            self.auditor.report_violation(format!("a lock was held for {time:?}: {record}"));
-        }
-        if fault.kind.is_compute_fault() && recovery.max_write_stall > bound {
-            self.auditor.report_violation(format!("a write waited more than {bound:?}: {record}"));
-        }
+        self.check_bounds(&record);
         self.faults.push(record);
         Ok(())
+    }
+
+    fn check_bounds(&self, record: &FaultRecord) {
+        let (Settings { lock_bound, zone_bound, .. }, recovery) = (self.settings, &record.recovery);
+        if let Some(time) = record.locks_free.filter(|time| time > lock_bound) {
+            self.auditor.report_violation(format!("a lock was held for {time:?}: {record}"));
+        }
+        if record.kind.is_compute_fault() && recovery.max_write_stall > *lock_bound {
+            self.auditor
+                .report_violation(format!("a write waited more than {lock_bound:?}: {record}"));
+        }
+        if record.kind.is_zone_fault()
+            && recovery.max_write_stall.max(recovery.max_read_stall) > *zone_bound
+        {
+            self.auditor.report_violation(format!(
+                "an operation waited more than {zone_bound:?}: {record}"
+            ));
+        }
     }
 
     /// Waits for the time of a [`Step::Crash`], and counts its victims by their phase.
@@ -170,7 +185,7 @@ impl Controller<'_> {
     fn start_replacement(&mut self, index: usize) -> Result<Replacement> {
         let options = self.cluster.create_options();
         let old_address = options.get_memory_servers()[index].clone();
-        let new_address = self.cluster.start_memory_server()?;
+        let new_address = self.cluster.start_memory_server(index)?;
         Ok((
             index,
             thread::spawn(move || admin::replace_server(&options, &old_address, &new_address)),

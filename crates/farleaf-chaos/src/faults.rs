@@ -1,5 +1,7 @@
 //! The kinds of fault, and their seeded schedule.
 
+mod zones;
+
 use std::fmt;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use serde::Serialize;
 
+pub(crate) use self::zones::Topology;
 use crate::network::Direction;
 
 /// A fault mostly outlasts every recovery target, so that its end does not hide a slow recovery.
@@ -76,12 +79,27 @@ pub enum FaultKind {
     AddDrain,
     /// Add and drain, and SIGKILL a compute server meanwhile
     AddDrainKill,
+    /// SIGKILL all servers of a zone, and restart its memory servers empty later
+    ZoneKill,
+    /// SIGKILL all servers of a zone, and restart its memory servers from their images later
+    ZoneCrash,
+    /// SIGSTOP all servers of a zone
+    ZonePause,
+    /// Cut a zone off, together with its compute servers
+    ZoneCut,
+    /// Cut the links between two zones
+    ZoneLinkCut,
 }
 
 impl FaultKind {
     /// Returns whether the survivors have nothing to wait for but the locks of one compute server.
     pub(crate) fn is_compute_fault(self) -> bool {
         self <= Self::LinkCut
+    }
+
+    /// Returns whether it needs a pool with zones.
+    pub(crate) fn is_zone_fault(self) -> bool {
+        self >= Self::ZoneKill
     }
 }
 
@@ -108,6 +126,11 @@ pub(crate) enum Disruption {
         compute: usize,
         memory: usize,
         direction: Option<Direction>,
+    },
+    /// Cuts a compute server off from the zones whose index has its bit in `zone_mask`.
+    CutZones {
+        compute: usize,
+        zone_mask: u64,
     },
     /// `SIGTERM` to the memory server with this index, or to all.
     Stop(Option<usize>),
@@ -142,6 +165,8 @@ pub(crate) enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Inject(Disruption),
+    /// Injects all at the same instant, as far as possible.
+    InjectAll(Vec<Disruption>),
     /// Crashes the memory servers at `indexes` together, `delay` after one of them is in `phase`.
     Crash {
         indexes: Vec<usize>,
@@ -181,18 +206,12 @@ pub(crate) struct Schedule {
     random: Rng,
     kinds: Vec<FaultKind>,
     round: Vec<FaultKind>,
-    compute_count: usize,
-    memory_count: usize,
+    topology: Topology,
 }
 
 impl Schedule {
-    pub(crate) fn new(
-        seed: u64,
-        kinds: Vec<FaultKind>,
-        compute_count: usize,
-        memory_count: usize,
-    ) -> Self {
-        Self { random: Rng::with_seed(seed), kinds, round: Vec::new(), compute_count, memory_count }
+    pub(crate) fn new(seed: u64, kinds: Vec<FaultKind>, topology: Topology) -> Self {
+        Self { random: Rng::with_seed(seed), kinds, round: Vec::new(), topology }
     }
 
     pub(crate) fn draw_fault(&mut self) -> Fault {
@@ -204,9 +223,10 @@ impl Schedule {
             self.random.shuffle(&mut self.round);
         }
         let kind = self.round.pop().expect("there is at least one kind");
-        let random = &mut self.random;
-        let compute_index = random.usize(..self.compute_count);
-        let memory_index = random.usize(..self.memory_count);
+        let (random, topology) = (&mut self.random, self.topology);
+        let Topology { compute_count, memory_count, .. } = topology;
+        let compute_index = random.usize(..compute_count);
+        let memory_index = random.usize(..memory_count);
         let (compute, memory) = (Target::Compute(compute_index), Target::Memory(memory_index));
         let hold_ms = if random.u8(..4) == 0 { SHORT_HOLD_MS } else { LONG_HOLD_MS };
         let hold = Sleep(Duration::from_millis(random.u64(hold_ms)));
@@ -230,7 +250,7 @@ impl Schedule {
             MemoryRestart => vec![Inject(Kill(memory))],
             MemoryStop => vec![Inject(Stop(Some(memory_index))), hold],
             RollingRestart => {
-                let mut indexes: Vec<_> = (0..self.memory_count).collect();
+                let mut indexes: Vec<_> = (0..memory_count).collect();
                 random.shuffle(&mut indexes);
                 indexes
                     .into_iter()
@@ -244,7 +264,7 @@ impl Schedule {
                 vec![Inject(Stop(None)), copy, Reverse, hold, WaitForRedundancy, restore]
             }
             MemoryCrash | PoolCrash | CheckpointCrash | ReplayCrash | ReplicationCrash => {
-                draw_crashes(random, kind, self.memory_count)
+                draw_crashes(random, kind, memory_count)
             }
             MemoryPause => vec![Inject(Pause(memory)), hold],
             MemoryCut => vec![Inject(Cut(memory, None)), hold],
@@ -257,8 +277,8 @@ impl Schedule {
                 vec![Inject(disruptions[0]), delay, Inject(disruptions[1]), hold]
             }
             SuccessiveLosses | DoubleLoss => {
-                let other_index =
-                    (memory_index + random.usize(1..self.memory_count)) % self.memory_count;
+                let others = topology.list_other_domains(memory_index);
+                let other_index = others[random.usize(..others.len())];
                 let [first, second] = [memory, Target::Memory(other_index)].map(Kill).map(Inject);
                 let [recover, accept] = [false, true].map(|accepts_loss| Recover { accepts_loss });
                 match kind {
@@ -268,6 +288,9 @@ impl Schedule {
             }
             AddDrain => vec![StartReplacement(memory_index)],
             AddDrainKill => vec![StartReplacement(memory_index), delay, Inject(Kill(compute))],
+            ZoneKill | ZoneCrash | ZonePause | ZoneCut | ZoneLinkCut => {
+                vec![InjectAll(topology.draw_disruptions(random, kind)), hold]
+            }
         };
         Fault { kind, steps }
     }
@@ -319,7 +342,8 @@ mod tests {
     use super::*;
 
     fn draw_faults(seed: u64) -> Vec<Fault> {
-        let mut schedule = Schedule::new(seed, FaultKind::value_variants().to_vec(), 4, 5);
+        let topology = Topology { compute_count: 4, memory_count: 5, zone_count: 3 };
+        let mut schedule = Schedule::new(seed, FaultKind::value_variants().to_vec(), topology);
         (0..1000).map(|_| schedule.draw_fault()).collect()
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use std::{process, thread};
 
 use anyhow::{Context, Result, ensure};
-use farleaf_launcher::{Launcher, MemorySettings, Node};
+use farleaf_launcher::{Launcher, MemorySettings, Node, format_zone_argument};
 use farleaf_memory::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME};
 use farleaf_socket::BoundSocket;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -85,12 +85,13 @@ impl MemoryLauncher {
         Ok(Self { launcher, settings, directory })
     }
 
-    /// Starts a server on a free port. It resumes from `image` and writes to it, if there is one.
-    pub(crate) fn start_node(&self, image: Option<&File>) -> Result<MemoryNode> {
+    /// Starts the server at `index` on a free port. It resumes from `image` and writes to it, if there is one.
+    pub(crate) fn start_node(&self, index: usize, image: Option<&File>) -> Result<MemoryNode> {
         let (reservation, directory) = self.create_directory(image)?;
         let metrics_reservation = reserve_port()?;
         let metrics_address = metrics_reservation.get_address();
-        let mut settings = self.settings.clone();
+        let mut settings = MemorySettings { zone_count: 0, ..self.settings.clone() };
+        settings.extra_arguments.extend(format_zone_argument(index, self.settings.zone_count));
         settings.extra_arguments.push(format!("--metrics={metrics_address}"));
         let port = reservation.get_address().port();
         let node = self.launcher.start_memory_servers(1, &settings, Some(port))?.remove(0);

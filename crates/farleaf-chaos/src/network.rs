@@ -26,12 +26,12 @@ pub(crate) enum Direction {
 }
 
 /// A set of links that carry nothing. `None` matches every value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cut {
     /// The process that opened the connection.
     pub(crate) process_id: Option<u32>,
-    /// The address of the proxy.
-    pub(crate) proxy: Option<SocketAddr>,
+    /// The addresses of the proxies.
+    pub(crate) proxies: Option<Vec<SocketAddr>>,
     pub(crate) direction: Option<Direction>,
 }
 
@@ -48,7 +48,7 @@ struct ActiveCut {
 impl ActiveCut {
     fn affects(&self, connection: &Connection, direction: Direction) -> bool {
         self.cut.direction.is_none_or(|cut_direction| cut_direction == direction)
-            && self.cut.proxy.is_none_or(|proxy| proxy == connection.proxy.address)
+            && self.cut.proxies.as_ref().is_none_or(|it| it.contains(&connection.proxy.address))
             && self.cut.process_id.is_none_or(|process_id| {
                 let (known, listed_at) = &mut *self.connections.lock();
                 if *listed_at <= connection.accepted_at {
@@ -218,7 +218,7 @@ mod tests {
         let network = Network::default();
         let (_proxy, mut compute, mut memory) = connect_through_proxy(&network);
         let process_id = Some(std::process::id());
-        let cut = Cut { process_id, proxy: None, direction: Some(Direction::ToMemory) };
+        let cut = Cut { process_id, proxies: None, direction: Some(Direction::ToMemory) };
         network.add_cut(cut).unwrap();
         compute.write_all(&[1]).unwrap();
         memory.write_all(&[2]).unwrap();
@@ -235,7 +235,9 @@ mod tests {
         let (other_proxy, ..) = connect_through_proxy(&network);
         let process_id = Some(std::os::unix::process::parent_id());
         network.add_cut(Cut { process_id, ..Cut::default() }).unwrap();
-        network.add_cut(Cut { proxy: Some(other_proxy.get_address()), ..Cut::default() }).unwrap();
+        network
+            .add_cut(Cut { proxies: Some(vec![other_proxy.get_address()]), ..Cut::default() })
+            .unwrap();
         compute.write_all(&[1]).unwrap();
         assert_eq!(read_byte(&memory, LONG_TIMEOUT), Some(1));
     }

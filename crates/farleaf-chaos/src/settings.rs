@@ -9,7 +9,7 @@ use clap::{Args, ValueEnum};
 use farleaf_bench::units::{parse_capacity, parse_count, parse_duration};
 
 use crate::clock::Clock;
-use crate::faults::{FaultKind, Schedule};
+use crate::faults::{FaultKind, Schedule, Topology};
 use crate::protocol::Assignment;
 
 const DEFAULT_RATE_PER_CORE: usize = 10_000;
@@ -31,6 +31,10 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value = "5")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::from(4..))]
     pub memory_servers: usize,
+    /// Spread all servers over this many zones, which adds the faults of a whole zone [default: none, or
+    /// 3 if --faults has such a fault]
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(3..=64))]
+    pub zones: Option<usize>,
     /// The number of compute servers, at least 2
     #[arg(long, value_name = "N", default_value = "6")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::from(2..))]
@@ -47,6 +51,9 @@ pub struct Settings {
     /// A lock that stays longer after a compute fault, or a longer write at a survivor, is a violation
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     pub lock_bound: Duration,
+    /// A longer read or write at a survivor of a zone fault is a violation
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = parse_duration)]
+    pub zone_bound: Duration,
     /// The SVG file for the timeline of throughput, p99 latency and faults
     #[arg(long, value_name = "FILE", default_value = "chaos.svg")]
     pub timeline: PathBuf,
@@ -65,9 +72,21 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Returns the number of zones, which is 0 for a pool without zones.
+    pub fn get_zone_count(&self) -> usize {
+        self.zones.unwrap_or(if self.faults.iter().any(|kind| kind.is_zone_fault()) {
+            3
+        } else {
+            0
+        })
+    }
+
     pub(crate) fn create_schedule(&self, seed: u64) -> Schedule {
+        let (compute_count, memory_count) = (self.compute_servers, self.memory_servers);
+        let topology = Topology { compute_count, memory_count, zone_count: self.get_zone_count() };
         let kinds = if self.faults.is_empty() { FaultKind::value_variants() } else { &self.faults };
-        Schedule::new(seed, kinds.to_vec(), self.compute_servers, self.memory_servers)
+        let kinds = kinds.iter().filter(|kind| topology.zone_count > 0 || !kind.is_zone_fault());
+        Schedule::new(seed, kinds.copied().collect(), topology)
     }
 
     /// Returns what the assignments of all compute servers have in common.

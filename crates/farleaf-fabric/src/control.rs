@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::FormatLevel;
+use crate::{FormatLevel, Zone};
 
 /// The random identity of the contents of a memory server. An empty start and a reset change it, and
 /// a start from an image keeps it.
@@ -105,7 +105,7 @@ pub enum Refusal {
     NoFreeSlot,
 }
 
-/// The identity and the region sizes of a server.
+/// The identity, the region sizes and the zone of a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerInfo {
     /// The current incarnation.
@@ -118,6 +118,8 @@ pub struct ServerInfo {
     pub scratch_slot_count: u32,
     /// Size of one scratch slot.
     pub scratch_slot_bytes: u32,
+    /// The zone with which the server was started.
+    pub zone: Option<Zone>,
 }
 
 /// The leases that hold a scratch slot on one server.

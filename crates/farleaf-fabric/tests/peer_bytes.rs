@@ -38,6 +38,7 @@ fn a_corrupted_handshake_message_authenticates_no_peer_without_the_token() {
 #[test]
 fn a_corrupted_answer_completes_its_call() {
     let info = ServerInfo {
+        zone: "rack-1".parse().ok(),
         incarnation: Incarnation(u64::MAX),
         epoch: Epoch(3),
         capacity_bytes: 1 << 30,
@@ -62,7 +63,7 @@ fn a_corrupted_answer_completes_its_call() {
         Answer::Opened { slot: 7 },
     ];
     let mut decoded_count = 0;
-    for seed in 0..20_000 {
+    for seed in 0..30_000 {
         let (link, mut random) = (Fabric::new(1).connect("server"), Rng::with_seed(seed));
         let answer = link.call(&Call::Describe);
         link.take_request().unwrap();

@@ -21,7 +21,8 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use farleaf_fabric::Zone;
 
 pub use process::{Process, StopMode, get_cpu_seconds};
 
@@ -30,6 +31,7 @@ pub const DATA_DIRECTORY_VARIABLE: &str = "FARLEAF_DATA_DIR";
 /// Bound on the time until a node listens. A memory server first touches all of its capacity.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 const READY_PREFIX: &str = "listening on ";
+const ZONE_OPTION: &str = "--zone=";
 
 /// The options of each memory server.
 #[derive(Clone, Debug)]
@@ -43,6 +45,8 @@ pub struct MemorySettings {
     /// The value of `--data-dir`, with which a server is durable: [`Node::restart`] resumes from its image.
     /// `None` stands for `--no-save`.
     pub data_directory: Option<PathBuf>,
+    /// The servers get a `--zone` out of this many, in turn. With 0 they get none.
+    pub zone_count: usize,
     /// Further arguments of `farleaf memory`.
     pub extra_arguments: Vec<String>,
 }
@@ -56,6 +60,7 @@ impl MemorySettings {
             thread_count: 1,
             latency,
             data_directory: None,
+            zone_count: 0,
             extra_arguments: Vec::new(),
         }
     }
@@ -102,7 +107,11 @@ impl Launcher {
         base_port: Option<u16>,
     ) -> Result<Vec<Node>> {
         let (launcher, arguments) = self.configure_memory_server(settings);
-        launcher.start_nodes(count, &arguments, base_port)
+        let get_arguments = |index| {
+            let zone = format_zone_argument(index, settings.zone_count);
+            arguments.iter().cloned().chain(zone).collect()
+        };
+        launcher.start_distinct_nodes(count, get_arguments, base_port)
     }
 
     /// Starts a memory server on `port`, and does not wait until it listens.
@@ -149,15 +158,26 @@ impl Launcher {
         arguments: &[String],
         base_port: Option<u16>,
     ) -> Result<Vec<Node>> {
+        self.start_distinct_nodes(count, |_| arguments.to_vec(), base_port)
+    }
+
+    /// As [`Launcher::start_nodes`], with the result of `get_arguments` for the index of each node.
+    fn start_distinct_nodes(
+        &self,
+        count: usize,
+        get_arguments: impl Fn(usize) -> Vec<String>,
+        base_port: Option<u16>,
+    ) -> Result<Vec<Node>> {
         let mut starting = Vec::new();
         for index in 0..count {
             let port = base_port.map_or(Ok(0), |base| u16::try_from(usize::from(base) + index));
             let port = port.context("the base port plus the node count exceeds 65535")?;
-            starting.push(self.spawn_node(arguments, &format!("127.0.0.1:{port}"))?);
+            let arguments = get_arguments(index);
+            starting.push((self.spawn_node(&arguments, &format!("127.0.0.1:{port}"))?, arguments));
         }
-        let wait_for_node = |node: StartingNode| {
-            let (process, address) = node.wait_until_listening(arguments)?;
-            Ok(Node { launcher: self.clone(), arguments: arguments.to_vec(), address, process })
+        let wait_for_node = |(node, arguments): (StartingNode, Vec<String>)| {
+            let (process, address) = node.wait_until_listening(&arguments)?;
+            Ok(Node { launcher: self.clone(), arguments, address, process })
         };
         starting.into_iter().map(wait_for_node).collect()
     }
@@ -216,6 +236,11 @@ impl Node {
         &self.address
     }
 
+    /// Returns the zone of a memory server.
+    pub fn get_zone(&self) -> Option<&str> {
+        self.arguments.iter().find_map(|argument| argument.strip_prefix(ZONE_OPTION))
+    }
+
     /// Kills the process if it is running, and starts a new one on the same address.
     pub fn restart(&mut self) -> Result<()> {
         self.process.kill();
@@ -242,4 +267,21 @@ impl std::ops::DerefMut for Node {
 /// Returns the address of each node.
 pub fn list_addresses(nodes: &[Node]) -> Vec<String> {
     nodes.iter().map(|node| node.address.clone()).collect()
+}
+
+/// Returns the `--zone` of the memory server at `index`, unless `zone_count` is 0.
+pub fn format_zone_argument(index: usize, zone_count: usize) -> Option<String> {
+    Zone::for_local_server(index, zone_count).map(|zone| format!("{ZONE_OPTION}{zone}"))
+}
+
+/// Fails unless `zone_count` is 0, or `server_count` memory servers fill that many zones in turn so that
+/// each has fewer than half of them.
+pub fn validate_zone_count(server_count: usize, zone_count: usize) -> Result<()> {
+    ensure!(
+        zone_count == 0
+            || zone_count <= server_count && 2 * server_count.div_ceil(zone_count) < server_count,
+        "{server_count} memory servers cannot form {zone_count} zones that each have fewer than half of \
+         them: use a multiple of --zones for --memory-servers"
+    );
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! One attempt to open one lease id on the members of one configuration.
 //!
 //! A task per member connects until the lease is open there, and then sends heartbeats. Meanwhile
-//! the attempt waits for all members, or works to evict the only one that is missing.
+//! the attempt waits for all members, or works to evict the missing ones if they are in one failure domain.
 
 mod roll_forward;
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, Link, SeededBug};
 use futures::StreamExt;
-use futures::future::{Either, select, try_join_all};
+use futures::future::{Either, join_all, select, try_join_all};
 use futures::stream::FuturesUnordered;
 
 use self::roll_forward::roll_forward_members;
@@ -36,7 +36,7 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
 const PARALLEL_CONNECT_DELAY: Duration = Duration::from_millis(400);
 /// The other workers get this long to open their leases before the first count of a vote.
 const VOTE_DELAY: Duration = Duration::from_millis(40);
-/// With several members missing, the servers are surveyed again after this time.
+/// With members of several failure domains missing, the servers are surveyed again after this time.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 /// The installer of a configuration raises a member that is in an older epoch, such as a new one.
 /// The other workers do so after a random time below this.
@@ -211,16 +211,15 @@ impl<'a> Attempt<'a> {
             Report::Abstention.post(id, &open);
         }
         let address = open.link.get_address();
-        if self.joiner.silent_address.borrow().as_deref() == Some(address) {
+        if self.joiner.silent_addresses.borrow().contains(address) {
             // If its path drops large packets, the member stays missing, and this worker votes against it.
             let probe = transfer_probe(&open.link, PROBE_BYTES);
             limit_request(self.fabric, address, probe).await.inspect_err(|_| open.link.close())?;
-            self.joiner.silent_address.take();
+            self.joiner.silent_addresses.borrow_mut().remove(address);
         }
         self.joiner.veto.withdraw_report(&self.get_member(member).address);
-        if self.joiner.is_suspect(&self.get_member(member).address) {
-            self.joiner.clear_suspect();
-        }
+        self.joiner.remove_suspect(&self.get_member(member).address);
+        self.joiner.remove_suspect(address);
         self.lease.borrow_mut().members[member] = Some(open.clone());
         self.search.mark_open(member);
         let end =
@@ -395,40 +394,62 @@ impl<'a> Attempt<'a> {
     }
 
     async fn participate(&self) -> Result<Rc<Lease>, JoinError> {
-        let count_missing = || self.lease.borrow().list_missing().len();
-        let started_at = self.fabric.get_time();
-        while count_missing() > 1 {
+        self.wait_for_single_failure().await?;
+        while !self.list_missing().is_empty() {
+            self.vote_against_missing().await?;
+        }
+        self.start_session().await
+    }
+
+    fn list_missing(&self) -> Vec<usize> {
+        self.lease.borrow().list_missing()
+    }
+
+    /// Waits until one eviction could remove all members that are still missing.
+    async fn wait_for_single_failure(&self) -> Result<(), JoinError> {
+        let (configuration, started_at) = (self.get_lease().configuration, self.fabric.get_time());
+        let is_single_failure = |missing: &[usize]| {
+            configuration.is_single_failure(missing)
+                || self.fabric.has_bug(SeededBug("evict-any-minority"))
+                    && configuration.has_majority_without(missing)
+        };
+        while !is_single_failure(&self.list_missing()) {
             self.fabric.run_with_timeout(POLL_INTERVAL, self.search.changed.wait()).await;
-            let missing = self.lease.borrow().list_missing();
-            let elapsed = self.fabric.get_time() - started_at;
-            if missing.len() > 1 && elapsed > get_silence_timeout(self.fabric) / 2 {
+            let (missing, elapsed) = (self.list_missing(), self.fabric.get_time() - started_at);
+            if !is_single_failure(&missing) && elapsed > get_silence_timeout(self.fabric) / 2 {
                 // The failure that ended the last lease was probably on this worker's side.
-                self.joiner.clear_suspect();
+                self.joiner.clear_suspects();
                 self.joiner.set_last_error(self.get_error(missing[0]));
                 if elapsed > SURVEY_INTERVAL + 2 * get_silence_timeout(self.fabric) {
                     return Err(self.get_error(missing[0]));
                 }
             }
         }
-        let lease = self.get_lease();
-        if let [suspect] = lease.list_missing()[..] {
-            let wait_until_open = || self.search.changed.wait_until(|| count_missing() == 0);
-            select(pin!(wait_until_open()), pin!(self.wait_until_suspected(suspect))).await;
-            if count_missing() > 0 {
-                if !self.fabric.has_bug(SeededBug("vote-with-old-image")) {
-                    self.check_starts(&lease).await?;
-                }
-                let get_error = || self.get_error(suspect);
-                let have_resumed = self.starts.borrow().iter().flatten().all(Starts::has_resumed);
-                let was_unverified = have_resumed
-                    && !self.fabric.has_bug(SeededBug("evict-verifying-member"))
-                    && lease.check_unverified_images(&get_error()).await?;
-                lease
-                    .run_vote(self.joiner, suspect, was_unverified, get_error, wait_until_open())
-                    .await?;
-            }
+        Ok(())
+    }
+
+    /// Works to evict the missing members, and returns when the lease has opened on one of them.
+    async fn vote_against_missing(&self) -> Result<(), JoinError> {
+        let (lease, missing) = (self.get_lease(), self.list_missing());
+        let has_opened = || self.list_missing() != missing;
+        let wait_until_opened = || self.search.changed.wait_until(has_opened);
+        let evidence = join_all(missing.iter().map(|&member| self.wait_until_suspected(member)));
+        select(pin!(wait_until_opened()), evidence).await;
+        if has_opened() {
+            return Ok(());
         }
-        self.start_session().await
+        if !self.fabric.has_bug(SeededBug("vote-with-old-image")) {
+            self.check_starts(&lease).await?;
+        }
+        let get_error = || {
+            let errors = missing.iter().map(|&member| self.get_error(member));
+            JoinError::find_weakest_evidence(errors).expect("a member is missing")
+        };
+        let have_resumed = self.starts.borrow().iter().flatten().all(Starts::has_resumed);
+        let was_unverified = have_resumed
+            && !self.fabric.has_bug(SeededBug("evict-verifying-member"))
+            && lease.check_unverified_images(&get_error()).await?;
+        lease.run_vote(self.joiner, was_unverified, get_error, wait_until_opened()).await
     }
 
     /// Returns the complete lease.

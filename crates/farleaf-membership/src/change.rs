@@ -4,6 +4,7 @@ mod backups;
 mod former;
 mod recovery;
 mod shrinking;
+mod zones;
 
 use std::collections::BTreeSet;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::recovery::{MAX_SUCCESSORS, Successor};
 pub(super) use self::shrinking::Room;
+pub(super) use self::zones::ZoneAssignment;
 use super::configuration::{
     Configuration, EvictedServer, LossRecord, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES,
     MAX_MEMBERS, MAX_SHARDS, MIN_MEMBERS, Member, Purpose, Replica, Role, Seal, Shard, Transfer,
@@ -30,12 +32,12 @@ const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
-/// `Admit`, `Readmit`, `Grow`, `Drain`, `Advance`, `SealShards` and `ReturnShards` are *planned*. Their proposer
+/// `Admit`, `Readmit`, `Grow`, `Drain`, `Advance`, `SealShards`, `ReturnShards` and `AssignZones` are *planned*. Their proposer
 /// has seen every transfer complete, apart from precopies, so they also finish the current batch of moves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
-    /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
-    Evict { address: String },
+    /// Removes each member whose bit is set. Its proposer has seen a complete backup for each of their primaries.
+    Evict { member_mask: u128 },
     /// Reverses the eviction that began this epoch. Its ballot proves that the epoch has no session.
     Reinstate,
     /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
@@ -80,6 +82,13 @@ pub(super) enum Change {
     ReturnShards,
     /// Raises the format level by one. Its proposer has seen every member and live lease support that.
     Upgrade,
+    /// Replaces the zones of all members, and starts to move the replicas that share a zone with their partner.
+    AssignZones(ZoneAssignment),
+}
+
+/// Returns the word in which the bit of each of `members` is set.
+pub(super) fn encode_member_mask(members: &[usize]) -> u128 {
+    members.iter().map(|member| 1 << member).sum()
 }
 
 impl Change {
@@ -88,11 +97,12 @@ impl Change {
         matches!(self, Self::Reinstate | Self::Recover { is_epoch_unused: true, .. })
     }
 
-    /// Returns whether this change of `configuration` removes `member` with its replicas.
-    pub(super) fn removes_member(&self, configuration: &Configuration, member: usize) -> bool {
+    /// Returns whether this change removes `member` with its replicas.
+    pub(super) fn removes_member(&self, member: usize) -> bool {
         match self {
-            Self::Evict { address } => configuration.members[member].address == *address,
-            Self::Recover { missing_mask, .. } => missing_mask >> member & 1 == 1,
+            Self::Evict { member_mask: mask } | Self::Recover { missing_mask: mask, .. } => {
+                mask >> member & 1 == 1
+            }
             _ => false,
         }
     }
@@ -108,7 +118,8 @@ impl Configuration {
         if servers.len() < MIN_MEMBERS {
             return Err(ChangeError::TooFewMembers { member_count: servers.len() });
         }
-        let capacities: Vec<_> = servers.iter().map(|(_, info)| info.capacity_bytes).collect();
+        let capacities: Vec<_> =
+            servers.iter().map(|(_, info)| (info.zone, info.capacity_bytes)).collect();
         let mut configuration = Self {
             level: FormatLevel::LATEST,
             level3_body: None,
@@ -133,10 +144,12 @@ impl Configuration {
             restore: RestoreState::default(),
             seal: None,
             peak_shard_count: 0,
+            is_separating_zones: false,
         };
         for (address, info) in servers {
             configuration.add_member(address, info)?;
         }
+        configuration.validate_zones()?;
         configuration.stage_shards(MAX_SHARDS);
         configuration.finish_transfers();
         Ok(configuration)
@@ -147,11 +160,18 @@ impl Configuration {
         let mut next = Self { epoch: self.get_next_epoch(), level3_body: None, ..self.clone() };
         let seal = next.seal.take();
         match change {
-            Change::Evict { address } => next.evict_member(address)?,
-            Change::Reinstate => next.reinstate_member(),
+            Change::Evict { .. } => {
+                // In descending order, since a removal renumbers the later members.
+                let members = (0..self.members.len()).rev();
+                members
+                    .filter(|&it| change.removes_member(it))
+                    .try_for_each(|it| next.evict_member(it))?;
+            }
+            Change::Reinstate => next.reinstate_members(),
             Change::Admit { address, info, adds_shards } => {
                 next.start_admission(address, *adds_shards);
-                next.add_member(address, info)?;
+                let zone = self.choose_zone(address, info.zone)?;
+                next.add_member(address, &ServerInfo { zone, ..*info })?;
             }
             Change::Readmit { address, incarnation, adds_shards, has_complete_replicas } => {
                 next.start_admission(address, *adds_shards);
@@ -180,6 +200,8 @@ impl Configuration {
                     // The extents that have become free go to the backups first.
                     next.transfers.clear();
                 }
+                // The proposer has a lease on every member, so none is in an earlier epoch.
+                next.is_separating_zones &= self.count_single_zone_shards() > 0;
             }
             &Change::StartMoves { move_count } => {
                 for transfer in next.transfers.iter_mut().take(move_count) {
@@ -196,6 +218,7 @@ impl Configuration {
             Change::Relocate { moves } => next.relocate_members(moves),
             &Change::SetRestoreState(state) => next.restore = state,
             Change::Upgrade => next.level = self.level.get_next(),
+            Change::AssignZones(assignment) => next.assign_zones(assignment)?,
             Change::Stop { address } => next.newer_server = Some(address.clone()),
             Change::Recover {
                 owner,
@@ -226,11 +249,13 @@ impl Configuration {
                 | Change::Drain { .. }
                 | Change::Advance
                 | Change::ReturnShards
+                | Change::AssignZones(_)
         );
         if next.transfers.is_empty() && is_planned {
             next.plan_transfers();
         }
         next.update_former_members();
+        next.is_separating_zones |= next.count_single_zone_shards() > 0;
         Ok(next)
     }
 
@@ -297,7 +322,7 @@ impl Configuration {
         if self.members.len() <= MIN_MEMBERS {
             return Err(ChangeError::TooFewMembers { member_count: self.members.len() - 1 });
         }
-        if !Load::new(self).can_replace(member) {
+        if !Load::new(self).can_replace(&[member]) {
             return Err(ChangeError::NoRoom { address });
         }
         self.members[member].is_draining = true;
@@ -318,8 +343,7 @@ impl Configuration {
     }
 
     /// Promotes the backups of a lost member, and cancels every move and drain.
-    fn evict_member(&mut self, address: &str) -> Result<(), ChangeError> {
-        let member = self.find_address(address).expect("only a member is suspected");
+    fn evict_member(&mut self, member: usize) -> Result<(), ChangeError> {
         self.forget_replaced_replicas(member);
         self.record_former_member(member, false);
         self.transfers.retain(|transfer| {
@@ -330,7 +354,9 @@ impl Configuration {
         for shard in &mut self.shards {
             if let Some(role) = shard.get_role(member) {
                 if !shard.has_backup() {
-                    return Err(ChangeError::OnlyCopy { address: address.to_owned() });
+                    return Err(ChangeError::OnlyCopy {
+                        address: self.members[member].address.clone(),
+                    });
                 }
                 let survivor = shard.get_partner(role);
                 *shard = Shard { primary: survivor, backup: survivor };
@@ -343,7 +369,7 @@ impl Configuration {
 
     /// Removes a member that has no replica, and remembers its address for a readmission.
     fn evict_empty_member(&mut self, member: usize) {
-        let Member { address, incarnation, .. } = self.remove_member(member);
+        let Member { address, incarnation, zone, .. } = self.remove_member(member);
         if self.find_address(&address).is_none() {
             let (epoch, is_discarded, adds_shards) = (self.epoch, false, false);
             self.evicted_servers.push(EvictedServer {
@@ -352,6 +378,7 @@ impl Configuration {
                 epoch,
                 is_discarded,
                 adds_shards,
+                zone,
             });
         }
         if self.evicted_servers.len() > MAX_EVICTED_ADDRESSES {

@@ -1,9 +1,11 @@
 //! The members of a pool and the replicas of its shards, in one epoch.
 
+mod zones;
+
 use std::sync::Arc;
 
 use farleaf_fabric::control::ServerInfo;
-use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
+use farleaf_fabric::{Epoch, FormatLevel, Incarnation, Zone};
 use farleaf_layout::ChecksumKey;
 use farleaf_layout::Geometry;
 use serde::{Deserialize, Serialize};
@@ -16,8 +18,8 @@ pub(super) const MIN_MEMBERS: usize = 3;
 pub(super) const MAX_MEMBERS: usize = 128;
 pub(super) const MAX_SHARDS: usize = 12_288;
 pub(super) const MAX_EXTENTS: u32 = 16_384;
-/// Beyond this many evicted addresses, the oldest is forgotten.
-pub(super) const MAX_EVICTED_ADDRESSES: usize = 32;
+/// Beyond this many evicted addresses, the oldest is forgotten. One eviction removes fewer.
+pub(super) const MAX_EVICTED_ADDRESSES: usize = MAX_MEMBERS / 2;
 /// A host name of 253 bytes, a colon and a port.
 pub(super) const MAX_ADDRESS_BYTES: usize = 259;
 
@@ -36,6 +38,8 @@ pub struct Member {
     pub(super) clean_extent_start: u32,
     /// The index of its start record on every member. No other member has the same.
     pub(super) start_slot: u8,
+    /// Either all members have a zone, or none has.
+    pub zone: Option<Zone>,
 }
 
 impl Member {
@@ -56,6 +60,7 @@ impl Member {
             is_draining: false,
             clean_extent_start: 0,
             start_slot,
+            zone: info.zone,
         }
     }
 }
@@ -222,6 +227,8 @@ pub(super) struct EvictedServer {
     pub(super) is_discarded: bool,
     /// Whether the pool has grown without it, so that its return continues the growth.
     pub(super) adds_shards: bool,
+    /// The zone of a server at this address that reports none.
+    pub(super) zone: Option<Zone>,
 }
 
 /// An unfinished recovery.
@@ -302,6 +309,8 @@ pub struct Configuration {
     pub(super) seal: Option<Seal>,
     /// The largest number of shards before a removal, or 0. Stale pointers may lead to all of those.
     pub(super) peak_shard_count: usize,
+    /// Whether a shard may have both replicas in one zone, in this epoch or in one that a member is still in.
+    pub(super) is_separating_zones: bool,
 }
 
 impl Configuration {
@@ -367,11 +376,12 @@ impl Configuration {
         self.members.len() / 2 + 1
     }
 
-    /// Returns whether a drain, a rebalancing, a growth or a seal needs another configuration.
+    /// Returns whether a drain, a rebalancing, a growth, a seal or a separation of zones needs another configuration.
     pub(super) fn has_unfinished_plan(&self) -> bool {
         self.is_rebalancing
             || self.is_growing
             || self.seal.is_some()
+            || self.is_separating_zones && self.count_single_zone_shards() == 0
             || !self.staged_shards.is_empty()
             || self.members.iter().any(|member| member.is_draining)
     }

@@ -1,7 +1,7 @@
 //! Single-decree Paxos among the members of one epoch, and the installation of its result.
 //!
-//! The caller's lease is open on all members but at most one, which is the one that it evicts. So
-//! every member that stays has reached an epoch before a later one is proposed.
+//! The caller's lease is open on all members apart from those that it evicts. So every
+//! member that stays has reached an epoch before a later one is proposed.
 //!
 //! If the open members are no majority, all of them form the quorum. The caller must then know that
 //! the others choose nothing: they have restarted, or the operator has given them up.
@@ -39,9 +39,9 @@ impl PartialLease {
     pub(super) async fn read_accepted_changes(&self) -> Result<Vec<Change>, JoinError> {
         let states = self.list_links().zip(self.read_acceptor_states().await?);
         let reads = states.filter(|(_, state)| state.has_accepted()).map(|((_, link), state)| {
-            RecordSlot::for_proposal(self.configuration.epoch, state.accepted).read(link)
+            RecordSlot::read_proposal(link, &self.configuration, state.accepted)
         });
-        Ok(try_join_all(reads).await?.into_iter().flatten().map(|it: Proposal| it.change).collect())
+        Ok(try_join_all(reads).await?.into_iter().flatten().map(|it| it.change).collect())
     }
 
     /// Returns whether a member has accepted a change. Such a change is completed promptly.
@@ -97,14 +97,14 @@ impl PartialLease {
     async fn read_stored_next(&self) -> Result<Option<Configuration>, JoinError> {
         let links: Vec<_> = self.list_links().collect();
         let (_, link) = links[self.fabric.choose_index(links.len())];
-        let next = RecordSlot::for_configuration(self.configuration.get_next_epoch()).read(link);
+        let next = RecordSlot::read_configuration(link, self.configuration.get_next_epoch());
         Ok(next.await?.inspect(|_| self.fabric.count_event("stored_configuration_adopted")))
     }
 
     /// Returns the next configurations that the open members have stored.
     async fn read_all_stored_next(&self) -> Result<Vec<Configuration>, JoinError> {
-        let slot = RecordSlot::for_configuration(self.configuration.get_next_epoch());
-        let reads = self.list_links().map(|(_, link)| slot.read(link));
+        let epoch = self.configuration.get_next_epoch();
+        let reads = self.list_links().map(|(_, link)| RecordSlot::read_configuration(link, epoch));
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
@@ -156,7 +156,7 @@ impl PartialLease {
         let proposal = match find_latest_accepted(&promises) {
             Some((link, state)) => {
                 self.fabric.count_event("accepted_change_adopted");
-                RecordSlot::for_proposal(epoch, state.accepted).read(link).await?
+                RecordSlot::read_proposal(link, &self.configuration, state.accepted).await?
             }
             None => change
                 .filter(|it| !it.excludes_session() || ballot < SESSION_BALLOT)
@@ -232,6 +232,7 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::ReturnShards => "return_chosen",
         Change::Relocate { .. } => "relocation_chosen",
         Change::Upgrade => "upgrade_chosen",
+        Change::AssignZones(_) => "zones_chosen",
         Change::Stop { .. } => "stop_chosen",
         Change::SetRestoreState(_) => "restore_step_chosen",
         Change::Recover { .. } | Change::ContinueRecovery { .. } => "recovery_step_chosen",

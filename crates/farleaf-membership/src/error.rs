@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, FormatLevel, Link, LinkError};
+use farleaf_fabric::{Epoch, FormatLevel, Link, LinkError, Zone};
 
 use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MIN_MEMBERS};
 use super::metadata::MAX_SCRATCH_SLOTS;
@@ -94,6 +94,13 @@ impl JoinError {
         matches!(self, Self::Restarted { has_old_image: true, .. })
     }
 
+    /// Returns the one of `errors` that proves the least about the loss of its member. It stands for all of them.
+    pub(super) fn find_weakest_evidence(errors: impl Iterator<Item = Self>) -> Option<Self> {
+        errors.min_by_key(|it| {
+            (!it.is_silence(), matches!(it, Self::Restarted { .. }), it.is_old_image())
+        })
+    }
+
     /// Returns whether a server has neither answered nor refused a connection.
     pub fn is_silence(&self) -> bool {
         matches!(self, Self::Unreachable { reason, .. } if reason == SILENCE_REASON)
@@ -153,6 +160,26 @@ pub enum ChangeError {
          other servers, or are more than {MAX_SCRATCH_SLOTS}"
     )]
     ScratchMismatch { address: String },
+    #[error("memory server {address} has no zone, and others have one: restart it with --zone")]
+    MissingZone { address: String },
+    #[error(
+        "zone {zone} would have {zone_member_count} of the {member_count} memory servers, so the others \
+         would be no majority without it: use at least 3 zones, each with fewer than half of the servers"
+    )]
+    OversizedZone { zone: Zone, zone_member_count: usize, member_count: usize },
+    #[error(
+        "the zones have no room to keep the two copies of each shard apart: add memory servers to the \
+         smaller zones"
+    )]
+    UnevenZones,
+    #[error(
+        "the names of the zones exceed the size of one configuration change: use shorter names"
+    )]
+    ZoneNamesTooLong,
+    #[error("zones need format level {}: run `farleaf upgrade` first", FormatLevel::LEVEL_4)]
+    ZonesNeedUpgrade,
+    #[error("some shards have no backup: restart a lost memory server, or add one")]
+    MissingBackups,
     #[error("{address} is not the address of a member of the pool")]
     NotMember { address: String },
     #[error(
@@ -179,17 +206,17 @@ pub enum ChangeError {
     #[error("the other memory servers have no room for the shards of {address}")]
     NoRoom { address: String },
     #[error(
-        "without {address}, the loss of a memory server would leave shards without a backup, which \
-         take no writes: add a server first, or run `farleaf drain --force {address}`"
+        "without {address}, the loss of a memory server or of a zone would stop the writes to some \
+         shards: add a server first, or run `farleaf drain --force {address}`"
     )]
     NoReserve { address: String },
     #[error("memory server {address} holds the only complete copy of a shard")]
     OnlyCopy { address: String },
     #[error(
-        "memory server {address} is one of two members, and the other is no majority: start it with its data, \
-         or run `farleaf recover`"
+        "without memory server {address}, {open_count} of the {member_count} members answer, which is no \
+         majority: start the missing ones with their data, or run `farleaf recover`"
     )]
-    NoMajority { address: String },
+    NoMajority { address: String, open_count: usize, member_count: usize },
     #[error(
         "all other members have restarted, and only memory server {address} can prove that their data is \
          the latest: start it with its data, or run `farleaf recover`"

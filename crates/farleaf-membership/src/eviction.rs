@@ -1,6 +1,6 @@
 //! The vote that precedes an eviction.
 //!
-//! The reports about a suspect are collected on the first other member, the *witness*.
+//! A lease votes against the set of its missing members, the *suspects*. Only votes against the same set add up.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -9,14 +9,14 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use futures::future::{Either, select};
 
-use super::change::Change;
-use super::configuration::{MIN_MEMBERS, Purpose};
+use super::change::{Change, encode_member_mask};
+use super::configuration::{Purpose, Transfer};
 use super::contact::sleep_randomly;
 use super::error::{ChangeError, JoinError};
 use super::heartbeat::get_silence_timeout;
 use super::joiner::Joiner;
-use super::lease::{OpenLink, PartialLease};
-use super::report::{Report, Reporter, Votes, read_reports};
+use super::lease::PartialLease;
+use super::report::{Reporter, Vote, Votes};
 
 /// While a vote is recent, the first voter counts and the others probe the epoch this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -25,40 +25,40 @@ const RANK_DELAY: Duration = Duration::from_millis(20);
 const RANK_ROUND_TRIPS: u32 = 12;
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The state of the vote on one suspect.
+/// The state of the vote on one set of suspects.
+#[derive(Clone, Copy)]
 struct Tally {
-    /// Whether enough of the live processes report the suspect.
+    /// Whether enough of the live processes vote against the suspects.
     has_quorum: bool,
-    /// The number of reporters in lower slots than this lease.
+    /// The number of leases with that vote in lower slots than this one.
     rank: u32,
 }
 
 impl PartialLease {
-    /// Reports `suspect`, the only missing member, and evicts it when most live processes agree. It then
-    /// fails, since the lease has ended.
+    /// Votes against the missing members, which are a single failure, and evicts them when most live processes
+    /// agree. It then fails, since the lease has ended. `get_error` returns the weakest evidence against them.
     ///
-    /// If `cancellation` completes first, it withdraws the report. A ballot is never cancelled, because
+    /// If `cancellation` completes first, it withdraws the vote. A ballot is never cancelled, because
     /// the other workers would wait for the proposer of an accepted change.
     ///
-    /// If `was_unverified`, only an answer of `suspect` can permit its eviction, and that answer outdates the report.
+    /// If `was_unverified`, only the answers of the suspects can permit their eviction, and those outdate the vote.
     pub(super) async fn run_vote<T>(
         &self,
         joiner: &Joiner,
-        suspect: usize,
         was_unverified: bool,
         get_error: impl Fn() -> JoinError,
         cancellation: impl Future<Output = T>,
     ) -> Result<T, JoinError> {
+        let vote = Vote::for_eviction(&self.list_missing());
         self.fabric.count_event("suspect_reported");
-        tracing::debug!(evidence = %get_error(), "reporting a member");
+        tracing::debug!(evidence = %get_error(), members = ?self.list_missing(), "voting for an eviction");
         joiner.set_last_error(get_error());
-        let address = &self.configuration.members[suspect].address;
-        joiner.veto.record_report(address, self.configuration.epoch);
-        if self.members.len() == 1 {
+        joiner.veto.record_vote(self);
+        if self.list_links().next().is_none() {
             let timeout = get_silence_timeout(&self.fabric);
             return self.fabric.run_with_timeout(timeout, cancellation).await.ok_or_else(get_error);
         }
-        self.create_report(suspect).post(self.id, self.get_witness(suspect));
+        self.post_vote(vote);
         let recent_until = self.fabric.get_time() + get_silence_timeout(&self.fabric);
         let (mut cancellation, mut previous) = (pin!(cancellation), None::<Tally>);
         loop {
@@ -68,11 +68,11 @@ impl PartialLease {
                 }
                 // A server with a backlog is silent to many workers, but it answers the others.
                 let is_strict = get_error().is_silence() && self.fabric.get_time() < recent_until;
-                self.count_reports(suspect, is_strict).await
+                self.count_votes(vote, is_strict).await
             };
             let mut tally = match select(cancellation.as_mut(), pin!(count)).await {
                 Either::Left((output, _)) => {
-                    Report::None.post(self.id, self.get_witness(suspect));
+                    self.post_vote(Vote::None);
                     return Ok(output);
                 }
                 Either::Right((tally, _)) => tally?,
@@ -81,38 +81,63 @@ impl PartialLease {
             // Another incarnation at the address is no fault of one link.
             tally.has_quorum |= matches!(error, JoinError::Restarted { .. });
             let is_turn = tally.rank == 0 || previous.is_some_and(|it| it.has_quorum);
-            // Of two members, the missing one may run elsewhere or return with its data, and evict the other.
-            let may_propose = self.members.len() >= MIN_MEMBERS
+            // The missing members may run elsewhere or return with their data, and evict the open ones.
+            let has_majority = self.configuration.has_majority_without(&self.list_missing())
                 || self.fabric.has_bug(SeededBug("evict-without-majority"));
-            if !may_propose {
-                // Both members would compute the same reinstatement, and a session needs the promises of both.
-                if matches!(error, JoinError::Restarted { .. })
-                    && let Some(change) = self.prepare_reinstatement(joiner).await?
-                {
-                    self.install_next(joiner, Some(&change)).await?;
-                }
-                let address = self.configuration.members[suspect].address.clone();
-                error = JoinError::CannotEvict(ChangeError::NoMajority { address });
+            if !has_majority {
+                error = self.reinstate_without_majority(joiner, &error).await?;
             } else if tally.has_quorum && is_turn {
-                match self.prepare_eviction(suspect, &error).await {
-                    Ok(_) if was_unverified && !error.is_old_image() => {
-                        joiner.clear_suspect();
-                        return Err(JoinError::Reconfiguring);
-                    }
-                    Ok(change) => self.install_next(joiner, Some(&change)).await?,
-                    Err(refusal @ JoinError::CannotEvict(_)) => {
-                        error = refusal;
-                        let change = self.prepare_reinstatement(joiner).await?;
-                        if change.is_some() || self.has_accepted_change().await? {
-                            self.install_next(joiner, change.as_ref()).await?;
-                        }
-                    }
-                    Err(error) => return Err(error),
-                }
+                error = self.propose_eviction(joiner, was_unverified, error).await?;
             }
             joiner.set_last_error(error);
             previous = Some(tally);
         }
+    }
+
+    /// Runs a ballot for the eviction of the missing members, or for a reinstatement if that is refused. It
+    /// fails if the lease has ended, and otherwise returns why there is still no session.
+    async fn propose_eviction(
+        &self,
+        joiner: &Joiner,
+        was_unverified: bool,
+        error: JoinError,
+    ) -> Result<JoinError, JoinError> {
+        match self.prepare_eviction(&error).await {
+            Ok(_) if was_unverified && !error.is_old_image() => {
+                joiner.clear_suspects();
+                Err(JoinError::Reconfiguring)
+            }
+            Ok(change) => self.install_next(joiner, Some(&change)).await.map(|()| error),
+            Err(refusal @ JoinError::CannotEvict(_)) => {
+                let change = self.prepare_reinstatement(joiner).await?;
+                if change.is_some() || self.has_accepted_change().await? {
+                    self.install_next(joiner, change.as_ref()).await?;
+                }
+                Ok(refusal)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// As [`PartialLease::propose_eviction`], for a minority. It changes nothing, except that one of two members
+    /// reinstates a third: both would compute the same, and a session needs the promises of both.
+    async fn reinstate_without_majority(
+        &self,
+        joiner: &Joiner,
+        error: &JoinError,
+    ) -> Result<JoinError, JoinError> {
+        let (members, missing) = (&self.configuration.members, self.list_missing());
+        if members.len() == 2
+            && matches!(error, JoinError::Restarted { .. })
+            && let Some(change) = self.prepare_reinstatement(joiner).await?
+        {
+            self.install_next(joiner, Some(&change)).await?;
+        }
+        Ok(JoinError::CannotEvict(ChangeError::NoMajority {
+            address: members[missing[0]].address.clone(),
+            open_count: members.len() - missing.len(),
+            member_count: members.len(),
+        }))
     }
 
     /// Most workers report within a few ticks of each other. Once the vote `is_recent` no more, the
@@ -144,58 +169,57 @@ impl PartialLease {
         }
     }
 
-    fn get_witness(&self, suspect: usize) -> &OpenLink {
-        self.members[usize::from(suspect == 0)].as_ref().expect("only the suspect is missing")
-    }
-
     /// A quorum is more than half of the votes, and more than three quarters if `is_strict`.
-    async fn count_reports(&self, suspect: usize, is_strict: bool) -> Result<Tally, JoinError> {
-        let OpenLink { link, slot } = self.get_witness(suspect);
-        let (voters, report) = (read_reports(link).await?, self.create_report(suspect));
-        let is_reporter = |voter: &&Reporter| voter.has_posted(report);
-        let votes = Votes::count(&self.fabric, &voters, report);
+    async fn count_votes(&self, vote: Vote, is_strict: bool) -> Result<Tally, JoinError> {
+        let voters = self.read_voters().await?;
+        let support = Votes::count_matching(&self.fabric, &voters, |voter| voter.vote == vote);
+        let supporters = voters.iter().filter(|voter| voter.vote == vote);
         Ok(Tally {
-            has_quorum: votes.exceeds_fraction(if is_strict { 3 } else { 2 }, 4),
-            rank: voters.iter().filter(is_reporter).filter(|it| it.lease.slot < *slot).count()
-                as u32,
+            has_quorum: support.exceeds_fraction(if is_strict { 3 } else { 2 }, 4)
+                || !is_strict && self.has_zone_plurality(vote, &voters),
+            rank: supporters.take_while(|voter| voter.lease.id != self.id).count() as u32,
         })
     }
 
-    fn create_report(&self, suspect: usize) -> Report {
-        Report::Suspect(self.configuration.members[suspect].incarnation)
+    /// Returns whether more than half of the votes are against whole zones, and none has more than that of `vote`.
+    /// After the failure of the link between two zones, the eviction of either lets the processes of the other work.
+    fn has_zone_plurality(&self, vote: Vote, voters: &[Reporter]) -> bool {
+        let zone_votes = self.list_zone_votes();
+        let count_support = |votes: &[Vote]| {
+            Votes::count_matching(&self.fabric, voters, |it| votes.contains(&it.vote))
+        };
+        zone_votes.contains(&vote)
+            && count_support(&zone_votes).exceeds_fraction(1, 2)
+            && zone_votes.iter().all(|&other| count_support(&[other]) <= count_support(&[vote]))
+            && !self.fabric.has_bug(SeededBug("ignore-split-vote"))
     }
 
-    /// Returns the change that evicts `suspect`, unless that would discard the only complete copy
-    /// of a shard, or the only evidence that the other members have old data. `error` is why it is missing.
+    /// Returns the change that evicts the missing members, unless that would discard the only complete copy
+    /// of a shard, or the only evidence that the other members have old data. `error` is why they are missing.
     /// Markers are never cleared, so the result stays valid throughout the epoch.
-    async fn prepare_eviction(
-        &self,
-        suspect: usize,
-        error: &JoinError,
-    ) -> Result<Change, JoinError> {
-        let configuration = &self.configuration;
-        let member = &configuration.members[suspect];
-        let change = Change::Evict { address: member.address.clone() };
+    async fn prepare_eviction(&self, error: &JoinError) -> Result<Change, JoinError> {
+        let (configuration, missing) = (&self.configuration, self.list_missing());
+        let get_address = |member: usize| configuration.members[member].address.clone();
+        let change = Change::Evict { member_mask: encode_member_mask(&missing) };
         configuration.apply(&change).map_err(JoinError::CannotEvict)?;
         let (progress, has_unverified_images) = futures::try_join!(
             self.read_progress(&configuration.transfers),
             self.check_unverified_images(error)
         )?;
         if has_unverified_images {
-            let address = member.address.clone();
+            let address = get_address(missing[0]);
             return Err(JoinError::CannotEvict(ChangeError::UnverifiedImages { address }));
         }
-        let is_only_copy =
-            configuration.transfers.iter().zip(progress).any(|(transfer, progress)| {
-                transfer.purpose == Purpose::Replicate
-                    && configuration.shards[transfer.shard].primary.get_member_index() == suspect
-                    && !progress.is_complete
-            });
-        if is_only_copy && !self.fabric.has_bug(SeededBug("evict-only-copy")) {
-            self.fabric.count_event("eviction_refused");
-            let address = member.address.clone();
-            return Err(JoinError::CannotEvict(ChangeError::OnlyCopy { address }));
+        let incomplete =
+            configuration.transfers.iter().zip(progress).filter(|it| !it.1.is_complete);
+        let copies = incomplete.map(|it| it.0).filter(|it| it.purpose == Purpose::Replicate);
+        let get_source = |it: &Transfer| configuration.shards[it.shard].primary.get_member_index();
+        match copies.map(get_source).find(|source| missing.contains(source)) {
+            Some(source) if !self.fabric.has_bug(SeededBug("evict-only-copy")) => {
+                self.fabric.count_event("eviction_refused");
+                Err(JoinError::CannotEvict(ChangeError::OnlyCopy { address: get_address(source) }))
+            }
+            _ => Ok(change),
         }
-        Ok(change)
     }
 }

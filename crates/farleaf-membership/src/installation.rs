@@ -33,7 +33,7 @@ impl PartialLease {
         Report::Drained.post(self.id, self.get_drain_witness());
     }
 
-    /// Returns the member that collects these reports, and those of backlogs. Votes use the first two.
+    /// Returns the member that collects these reports, and those of backlogs.
     pub(super) fn get_drain_witness(&self) -> &OpenLink {
         self.members.last().and_then(Option::as_ref).expect("a session has every member")
     }

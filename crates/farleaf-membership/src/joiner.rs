@@ -59,12 +59,13 @@ pub struct Joiner {
     pub(super) known_starts: KnownStarts,
     pub(super) verdicts: Verdicts,
     pub(super) veto: Veto,
-    /// The address of the last member that has been silent for a session, until it has passed a large frame.
-    pub(super) silent_address: RefCell<Option<String>>,
+    /// The addresses in the failure domain of the last member that has been silent for a session, each until
+    /// it has passed a large frame.
+    pub(super) silent_addresses: RefCell<BTreeSet<String>>,
     /// The log of the latest session.
     pub(super) commit_log: RefCell<Option<Rc<CommitLog>>>,
-    /// The address of the member whose failure ended the last lease.
-    suspect: RefCell<Option<String>>,
+    /// The addresses of the members whose failure ended the last lease.
+    suspects: RefCell<BTreeSet<String>>,
     /// Connections for the next lease, opened while the present one ends.
     spare_links: RefCell<Vec<Rc<Link>>>,
     /// A server that was in a later epoch than the known one. The next survey waits for it.
@@ -106,9 +107,9 @@ impl Joiner {
             identity,
             verdicts: Verdicts::default(),
             veto: Veto::default(),
-            silent_address: RefCell::default(),
+            silent_addresses: RefCell::default(),
             commit_log: RefCell::default(),
-            suspect: RefCell::default(),
+            suspects: RefCell::default(),
             spare_links: RefCell::default(),
             later_address: RefCell::default(),
             moved_addresses: RefCell::default(),
@@ -124,7 +125,7 @@ impl Joiner {
     }
 
     /// Returns a new lease on every member of the current configuration. It retries without
-    /// limit, and evicts a lost member.
+    /// limit, and evicts the lost members of one failure domain.
     ///
     /// A joiner stays with the first pool that it finds, even if its servers are formatted again.
     ///
@@ -153,7 +154,7 @@ impl Joiner {
                 Ok(lease) => {
                     tracing::debug!(epoch = lease.configuration.epoch.0, "joined the pool");
                     self.last_error.take();
-                    self.suspect.take();
+                    self.clear_suspects();
                     self.joined_epochs
                         .update(|[_, latest]| [latest, Some(lease.configuration.epoch)]);
                     match lease.configuration.has_moves() {
@@ -191,7 +192,7 @@ impl Joiner {
 
     #[inline]
     pub(super) fn has_suspect(&self) -> bool {
-        self.suspect.borrow().is_some()
+        !self.suspects.borrow().is_empty()
     }
 
     /// Records that a planned change stops the writes of this worker.
@@ -279,15 +280,26 @@ impl Joiner {
     }
 
     pub(super) fn record_session_end(&self, end: &SessionEnd) {
-        self.suspect.replace(end.get_suspect().map(str::to_owned));
+        match end.get_suspect() {
+            Some(address) => self.add_suspect(address),
+            None => self.clear_suspects(),
+        }
     }
 
     pub(super) fn is_suspect(&self, address: &str) -> bool {
-        self.suspect.borrow().as_deref() == Some(address)
+        self.suspects.borrow().contains(address)
     }
 
-    pub(super) fn clear_suspect(&self) {
-        self.suspect.take();
+    pub(super) fn add_suspect(&self, address: &str) {
+        self.suspects.borrow_mut().insert(address.to_owned());
+    }
+
+    pub(super) fn remove_suspect(&self, address: &str) {
+        self.suspects.borrow_mut().remove(address);
+    }
+
+    pub(super) fn clear_suspects(&self) {
+        self.suspects.take();
     }
 
     /// Connects to the members of `lease`, so that the next survey waits for no handshake.
@@ -377,7 +389,7 @@ impl Joiner {
             let slot = contact.open_lease(lease_id).await?;
             // The confirmation of the pool can take seconds, in which this lease cannot vote.
             Report::Abstention.post(lease_id, &OpenLink { link: contact.link.clone(), slot });
-            Ok((RecordSlot::for_configuration(epoch).read(&contact.link).await?, slot))
+            Ok((RecordSlot::read_configuration(&contact.link, epoch).await?, slot))
         };
         let (configuration, slot): (Option<Configuration>, _) =
             limit_request(&self.fabric, &address, request).await?;
@@ -460,7 +472,7 @@ impl Joiner {
         let is_refused = matches!(error, JoinError::Incompatible { .. })
             && contacts.iter().all(|contact| contact.info.epoch == Epoch(0));
         if contacts.is_empty() || is_refused {
-            self.clear_suspect();
+            self.clear_suspects();
             return Err(error);
         }
         Ok(contacts)

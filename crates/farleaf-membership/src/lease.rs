@@ -84,6 +84,11 @@ impl Lease {
         Ok(words.filter_map(|word| get_lock_holder(u64::from_le_bytes(*word))).collect())
     }
 
+    /// Returns the member whose link has `address`, which may differ from that in the configuration.
+    pub(super) fn find_link(&self, address: &str) -> Option<usize> {
+        self.links.iter().position(|link| link.get_address() == address)
+    }
+
     pub(super) fn to_partial(&self) -> PartialLease {
         let open_link = |(link, &slot): (&Rc<Link>, _)| Some(OpenLink { link: link.clone(), slot });
         PartialLease {
@@ -124,6 +129,13 @@ impl PartialLease {
 
     pub(super) fn list_missing(&self) -> Vec<usize> {
         (0..self.members.len()).filter(|&member| self.members[member].is_none()).collect()
+    }
+
+    /// Returns this lease as if `members` were missing.
+    pub(super) fn exclude_members(&self, members: &[usize]) -> Self {
+        let mut lease = self.clone();
+        members.iter().for_each(|&member| lease.members[member] = None);
+        lease
     }
 
     /// Returns the complete lease, if no member is missing.

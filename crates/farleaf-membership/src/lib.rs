@@ -49,6 +49,7 @@ mod upgrade;
 mod upkeep;
 mod usage;
 mod veto;
+mod zoning;
 
 pub use self::contact::{get_worker_tag, sleep_randomly};
 pub use admin::{
@@ -69,7 +70,10 @@ pub use recovery::{Damage, Recovery, Survivors};
 pub use restore_state::{RestorePhase, RestoreState, swap_restore_state};
 pub use risk::RecoveryRisk;
 pub use slots::RELEASE_DELAY;
-pub use status::{MemberState, MemberStatus, Status, estimate_status, get_status};
+pub use status::{
+    LossEffect, MemberState, MemberStatus, Status, ZoneStatus, estimate_status, get_status,
+};
 pub use supervisor::Supervisor;
 pub use unrevoked::UnrevokedLeases;
 pub use upgrade::upgrade_pool;
+pub use zoning::apply_zones;

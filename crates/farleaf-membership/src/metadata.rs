@@ -10,10 +10,12 @@ pub(super) use self::record::{Proposal, Record, RecordSlot};
 use super::configuration::MAX_EXTENTS;
 use super::error::JoinError;
 
-pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
+pub(super) const MAX_SCRATCH_SLOTS: u32 = 16_384;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
 /// Per extent: the marker word, then the copy lock word.
 pub(super) const TRANSFER_ENTRY_BYTES: usize = 16;
+/// Per scratch slot: the report word, then the vote word.
+pub(super) const REPORT_ENTRY_BYTES: usize = 16;
 
 const PROPOSAL_SLOT_BYTES: usize = 768;
 const CONFIGURATION_SLOT_COUNT: u64 = 4;
@@ -39,7 +41,7 @@ const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);
 const PROPOSALS: Address = CLAIM_WORD.add_offset(4096);
 const REPORTS: Address =
     PROPOSALS.add_offset(PROPOSAL_SLOT_COUNT as u64 * PROPOSAL_SLOT_BYTES as u64);
-const TRANSFERS: Address = REPORTS.add_offset(MAX_SCRATCH_SLOTS as u64 * WORD_BYTES as u64);
+const TRANSFERS: Address = REPORTS.add_offset(MAX_SCRATCH_SLOTS as u64 * REPORT_ENTRY_BYTES as u64);
 const CONFIGURATIONS: Address =
     TRANSFERS.add_offset(MAX_EXTENTS as u64 * TRANSFER_ENTRY_BYTES as u64);
 
@@ -48,9 +50,13 @@ const _: () = assert!(
         <= METADATA_REGION_BYTES
 );
 
-/// Returns the address of the suspicion report of the lease in scratch slot `slot`.
+/// Returns the address of the report of the lease in scratch slot `slot`.
 pub(super) fn locate_report(slot: u32) -> Address {
-    REPORTS.add_offset(u64::from(slot) * WORD_BYTES as u64)
+    REPORTS.add_offset(u64::from(slot) * REPORT_ENTRY_BYTES as u64)
+}
+
+pub(super) fn locate_vote(slot: u32) -> Address {
+    locate_report(slot).add_offset(WORD_BYTES as u64)
 }
 
 pub(super) fn locate_start_record(start_slot: u8) -> Address {

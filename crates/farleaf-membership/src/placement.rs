@@ -2,7 +2,9 @@
 //! configuration, so all workers compute the same next configuration.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
+use farleaf_fabric::Zone;
 use farleaf_layout::{GROUP_NODES, Geometry, NODE_BYTES};
 
 use super::configuration::{Configuration, MAX_SHARDS, Member, Replica, Role, Shard};
@@ -17,22 +19,32 @@ const MAX_INITIAL_SHARDS: u64 = 8192;
 /// A smaller imbalance of primaries is not worth another round of moves, which pause the writes.
 const MIN_PRIMARY_PERCENT: u64 = 80;
 
-/// Returns the geometry of a new pool whose servers have `capacities`, in bytes.
-pub(super) fn choose_geometry(capacities: &[u64]) -> Geometry {
-    let smallest = capacities.iter().copied().min().unwrap_or(0);
+/// Returns the geometry of a new pool whose `servers` have these zones and capacities, in bytes.
+pub(super) fn choose_geometry(servers: &[(Option<Zone>, u64)]) -> Geometry {
+    let mut domain_capacities = BTreeMap::new();
+    for (index, (zone, capacity)) in servers.iter().enumerate() {
+        *domain_capacities.entry(zone.ok_or(index)).or_default() += capacity;
+    }
+    let smallest = servers.iter().map(|server| server.1).min().unwrap_or(0);
     let fitting_shift = (smallest / PREFERRED_MIN_EXTENTS / NODE_BYTES as u64).max(1).ilog2();
-    let node_count = get_reserved_capacity(capacities.to_vec()) / NODE_BYTES as u64;
+    let node_count =
+        get_reserved_capacity(domain_capacities.into_values().collect()) / NODE_BYTES as u64;
     let required_shift = node_count.div_ceil(MAX_INITIAL_SHARDS).next_power_of_two().ilog2();
     let shard_shift = fitting_shift.clamp(MIN_SHARD_SHIFT, PREFERRED_SHARD_SHIFT);
     Geometry { shard_shift: shard_shift.max(required_shift) }
 }
 
-/// Returns how much fits twice, on distinct servers, in `capacities` without the largest one.
+/// Returns how much fits twice, in distinct failure domains that have `capacities`.
+fn get_replicated_capacity(capacities: &[u64]) -> u64 {
+    let total: u64 = capacities.iter().sum();
+    (total / 2).min(total - capacities.iter().max().unwrap_or(&0))
+}
+
+/// As [`get_replicated_capacity`], without the largest domain.
 fn get_reserved_capacity(mut capacities: Vec<u64>) -> u64 {
     capacities.sort_unstable();
     capacities.pop();
-    let total: u64 = capacities.iter().sum();
-    (total / 2).min(total - capacities.last().unwrap_or(&0))
+    get_replicated_capacity(&capacities)
 }
 
 /// A replica that is to move to `destination`.
@@ -86,6 +98,8 @@ impl Extents {
 /// The replica counts that placement decisions depend on.
 #[derive(Clone)]
 pub(super) struct Load {
+    /// By member: its failure domain, which is identified by its first member.
+    domains: Vec<usize>,
     extent_counts: Vec<u64>,
     replica_counts: Vec<u64>,
     primary_counts: Vec<u64>,
@@ -97,6 +111,9 @@ impl Load {
     pub(super) fn new(configuration: &Configuration) -> Self {
         let members = &configuration.members;
         let mut load = Self {
+            domains: (0..members.len())
+                .map(|it| configuration.list_domain_members(it)[0])
+                .collect(),
             extent_counts: members.iter().map(|member| member.extent_count.into()).collect(),
             replica_counts: vec![0; members.len()],
             primary_counts: vec![0; members.len()],
@@ -142,6 +159,18 @@ impl Load {
         self.extent_counts[member] - self.replica_counts[member]
     }
 
+    /// Returns the sum of `get_count` over the members of each domain, at the index of that domain.
+    fn sum_by_domain(&self, get_count: impl Fn(usize) -> u64) -> Vec<u64> {
+        let mut sums = vec![0; self.domains.len()];
+        self.list_members().for_each(|member| sums[self.domains[member]] += get_count(member));
+        sums
+    }
+
+    /// Returns the number of free extents in each domain, without those of the `excluded` members.
+    fn count_free_by_domain(&self, excluded: &[usize]) -> Vec<u64> {
+        self.sum_by_domain(|it| if excluded.contains(&it) { 0 } else { self.get_free_count(it) })
+    }
+
     fn get_shared_count(&self, first: usize, second: usize) -> u64 {
         self.pair_counts[first][second] + self.pair_counts[second][first]
     }
@@ -156,8 +185,8 @@ impl Load {
         self.get_cost(member, self.replica_counts[member])
     }
 
-    /// Chooses a member for one more replica of each of some shards, whose other replicas are on
-    /// `partners`. It finds one for all of them whenever that is possible.
+    /// Chooses a member for one more replica of each of some shards, outside the domain of its other
+    /// replica in `partners`. It finds one for all of them whenever that is possible.
     fn choose_destinations(
         mut self,
         partners: &[usize],
@@ -166,24 +195,27 @@ impl Load {
         if let Some(member) = excluded {
             self.replica_counts[member] = self.extent_counts[member];
         }
-        let mut waiting_counts = vec![0; self.extent_counts.len()];
-        partners.iter().for_each(|&partner| waiting_counts[partner] += 1);
+        let mut waiting_counts = vec![0; self.domains.len()];
+        partners.iter().for_each(|&partner| waiting_counts[self.domains[partner]] += 1);
         let choose_destination = |&partner: &usize| {
-            let free_total: u64 = self.list_members().map(|m| self.get_free_count(m)).sum();
+            let free_counts = self.count_free_by_domain(&[]);
+            let free_total: u64 = free_counts.iter().sum();
             let destination = self
                 .list_members()
-                .filter(|&member| member != partner && self.get_free_count(member) > 0)
+                .filter(|&it| {
+                    self.domains[it] != self.domains[partner] && self.get_free_count(it) > 0
+                })
                 .min_by_key(|&member| {
-                    // The shards that wait on `member` may need all the room of the other members.
-                    let has_slack =
-                        waiting_counts[member] + self.get_free_count(member) < free_total;
+                    // The shards that wait in this domain may need all the room of the other domains.
+                    let domain = self.domains[member];
+                    let has_slack = waiting_counts[domain] + free_counts[domain] < free_total;
                     (
                         has_slack,
                         self.get_replica_cost(member),
                         self.get_shared_count(partner, member),
                     )
                 });
-            waiting_counts[partner] -= 1;
+            waiting_counts[self.domains[partner]] -= 1;
             self.replica_counts[destination?] += 1;
             self.pair_counts[partner][destination?] += 1;
             destination
@@ -197,16 +229,16 @@ impl Load {
         partners: &[usize],
         excluded: Option<usize>,
     ) -> Vec<Option<usize>> {
-        let get_free_count =
-            |member| if Some(member) == excluded { 0 } else { self.get_free_count(member) };
-        let mut remaining_total: u64 = self.list_members().map(get_free_count).sum();
-        // By member: the free extents of the others, which the shards with a replica on it share.
+        let free_counts = self.count_free_by_domain(excluded.as_slice());
+        let mut remaining_total: u64 = free_counts.iter().sum();
+        // By domain: the free extents of the others, which the shards with a replica in it share.
         let mut remaining_counts: Vec<_> =
-            self.list_members().map(|member| remaining_total - get_free_count(member)).collect();
+            free_counts.iter().map(|free_count| remaining_total - free_count).collect();
         let reserve_extent = |&partner: &usize| {
-            let has_room = remaining_total > 0 && remaining_counts[partner] > 0;
+            let remaining_count = &mut remaining_counts[self.domains[partner]];
+            let has_room = remaining_total > 0 && *remaining_count > 0;
             remaining_total -= u64::from(has_room);
-            remaining_counts[partner] -= u64::from(has_room);
+            *remaining_count -= u64::from(has_room);
             has_room.then_some(partner)
         };
         let selected: Vec<_> = partners.iter().map(reserve_extent).collect();
@@ -215,24 +247,44 @@ impl Load {
         selected.iter().map(|partner| partner.and_then(|_| destinations.next()?)).collect()
     }
 
-    /// Returns whether the other members have room for the replicas of `member`.
-    pub(super) fn can_replace(&self, member: usize) -> bool {
-        let repeat_partner =
-            |partner| std::iter::repeat_n(partner, self.get_shared_count(member, partner) as usize);
-        let partners: Vec<_> = self.list_members().flat_map(repeat_partner).collect();
-        partners.len() as u64 == self.replica_counts[member]
-            && self.clone().choose_destinations(&partners, Some(member)).iter().all(Option::is_some)
+    /// Returns whether the other members have the second replica of each shard on `members`, and room
+    /// to replace the first.
+    pub(super) fn can_replace(&self, members: &[usize]) -> bool {
+        let waiting_counts = self.sum_by_domain(|partner| match members.contains(&partner) {
+            true => 0,
+            false => members.iter().map(|&member| self.get_shared_count(member, partner)).sum(),
+        });
+        let free_counts = self.count_free_by_domain(members);
+        let [waiting_total, free_total] =
+            [&waiting_counts, &free_counts].map(|counts| counts.iter().sum::<u64>());
+        waiting_total == members.iter().map(|&member| self.replica_counts[member]).sum::<u64>()
+            && waiting_total <= free_total
+            && waiting_counts
+                .iter()
+                .zip(free_counts)
+                .all(|(count, free)| count + free <= free_total)
     }
 
-    /// Returns whether every shard would have two replicas again after the loss of any member.
+    /// Returns whether every shard would have two replicas again after the loss of any domain.
     pub(super) fn has_reserve(&self) -> bool {
-        self.list_members().all(|member| self.can_replace(member))
+        self.list_members().all(|domain| {
+            let members: Vec<_> =
+                self.list_members().filter(|&it| self.domains[it] == domain).collect();
+            self.can_replace(&members)
+        })
+    }
+
+    /// Returns whether the replicas of every shard could be in distinct domains.
+    pub(super) fn has_room_in_distinct_domains(&self) -> bool {
+        let capacities = self.sum_by_domain(|member| self.extent_counts[member]);
+        self.primary_counts.iter().sum::<u64>() <= get_replicated_capacity(&capacities)
     }
 
     /// Chooses the primary and backup members of as many more shards as leave a reserve.
     pub(super) fn plan_new_shards(mut self, geometry: Geometry, limit: usize) -> Vec<[usize; 2]> {
         let addressable_count = u64::from(u32::MAX >> geometry.shard_shift).min(MAX_SHARDS as u64);
-        let total_count = get_reserved_capacity(self.extent_counts.clone()).min(addressable_count);
+        let capacities = self.sum_by_domain(|member| self.extent_counts[member]);
+        let total_count = get_reserved_capacity(capacities).min(addressable_count);
         let new_count = total_count.saturating_sub(self.primary_counts.iter().sum()) as usize;
         let mut pairs: Vec<_> =
             std::iter::from_fn(|| self.place_shard()).take(new_count.min(limit)).collect();
@@ -249,7 +301,8 @@ impl Load {
         let primary = candidates.clone().min_by_key(|&member| {
             (self.get_cost(member, self.primary_counts[member]), self.get_replica_cost(member))
         })?;
-        let backup = candidates.filter(|&member| member != primary).min_by_key(|&member| {
+        let is_apart = |&member: &usize| self.domains[member] != self.domains[primary];
+        let backup = candidates.filter(is_apart).min_by_key(|&member| {
             let backup_count = self.replica_counts[member] - self.primary_counts[member];
             let distance = (member + self.extent_counts.len() - primary) % self.extent_counts.len();
             let pair_cost = self.get_cost(member, self.pair_counts[primary][member]);
@@ -267,7 +320,7 @@ impl Load {
         member: usize,
         limit: usize,
     ) -> Option<Vec<PlannedMove>> {
-        if !self.can_replace(member) {
+        if !self.can_replace(&[member]) {
             return None;
         }
         let replicas: Vec<_> = (0..shards.len())
@@ -292,22 +345,28 @@ impl Load {
         Some(self)
     }
 
-    /// Returns whether a member has less than [`MIN_PRIMARY_PERCENT`] of its share of the primaries.
-    fn lacks_primaries(&self) -> bool {
+    /// Returns whether `member` has less than [`MIN_PRIMARY_PERCENT`] of its share of the primaries.
+    pub(super) fn lacks_primaries(&self, member: usize) -> bool {
         let [primary_total, extent_total] =
             [&self.primary_counts, &self.extent_counts].map(|counts| counts.iter().sum::<u64>());
-        self.list_members().any(|member| {
-            let share = primary_total * self.extent_counts[member] / extent_total;
-            self.primary_counts[member] < share * MIN_PRIMARY_PERCENT / 100
-        })
+        let share = primary_total * self.extent_counts[member] / extent_total;
+        self.primary_counts[member] < share * MIN_PRIMARY_PERCENT / 100
     }
 
-    /// Chooses up to `limit` moves from the fullest members to the emptiest. Each lowers the sum of
-    /// `replica_count² / extent_count`. If none does, it chooses exchanges, which keep that sum and
+    /// Chooses up to `limit` moves. The first take replicas out of the domain of their partner, and no move
+    /// reverses that. The others go from the fullest members to the emptiest, and each lowers the sum of
+    /// `replica_count² / extent_count`. If there are none, it chooses exchanges, which keep that sum and
     /// lower the one of `primary_count`. So rebalancing terminates.
     pub(super) fn plan_rebalancing(self, shards: &[Shard], limit: usize) -> Vec<PlannedMove> {
         let free_counts = self.list_members().map(|member| self.get_free_count(member)).collect();
         let mut plan = Rebalancing { load: self, shards, free_counts, moves: Vec::new() };
+        for shard in 0..shards.len() {
+            if plan.moves.len() < limit
+                && let Some(planned) = plan.choose_separation(shard)
+            {
+                plan.add_move(planned);
+            }
+        }
         while plan.moves.len() < limit
             && let Some(planned) = plan.choose_move()
         {
@@ -316,7 +375,7 @@ impl Load {
         // A plan is cut short while a backup is missing, and half of an exchange would be reversed.
         if plan.moves.is_empty()
             && shards.iter().all(Shard::has_backup)
-            && plan.load.lacks_primaries()
+            && plan.load.list_members().any(|member| plan.load.lacks_primaries(member))
         {
             while plan.moves.len() + 2 <= limit
                 && let Some(exchange) = plan.choose_exchange()
@@ -342,6 +401,19 @@ impl Rebalancing<'_> {
         self.load.count_move(self.shards, planned);
         self.free_counts[planned.destination] -= 1;
         self.moves.push(planned);
+    }
+
+    /// Chooses a move to another domain for the backup of `shard`, if both of its replicas are in one.
+    fn choose_separation(&self, shard: usize) -> Option<PlannedMove> {
+        let (load, Shard { primary, backup }) = (&self.load, self.shards[shard]);
+        let [primary, backup] = [primary, backup].map(Replica::get_member_index);
+        if primary == backup || load.domains[primary] != load.domains[backup] {
+            return None;
+        }
+        let destination = (load.list_members())
+            .filter(|&it| load.domains[it] != load.domains[primary] && self.free_counts[it] > 0)
+            .min_by_key(|&it| (load.get_replica_cost(it), load.get_shared_count(primary, it)))?;
+        Some(PlannedMove { shard, role: Role::Backup, destination })
     }
 
     /// Returns each source and destination for which a move evens out `counts`, best first.
@@ -393,7 +465,8 @@ impl Rebalancing<'_> {
         let is_movable = |&(index, shard): &(usize, &Shard)| {
             shard.has_backup()
                 && shard.get_role(source) == Some(role)
-                && shard.get_role(destination).is_none()
+                && self.load.domains[shard.get_partner(role).get_member_index()]
+                    != self.load.domains[destination]
                 && self.moves.iter().all(|planned| planned.shard != index)
         };
         let candidates = self.shards.iter().enumerate().filter(is_movable);

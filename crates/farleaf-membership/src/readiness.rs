@@ -10,7 +10,8 @@ use super::configuration::{Configuration, MIN_MEMBERS};
 use super::contact::send_call;
 use super::error::JoinError;
 use super::lease::PartialLease;
-use super::report::{Report, read_reports};
+use super::placement::Load;
+use super::report::{Vote, read_reports};
 
 /// Returns whether `configuration` survives the loss of a member once its transfers are complete.
 pub(super) fn tolerates_loss(configuration: &Configuration) -> bool {
@@ -18,26 +19,31 @@ pub(super) fn tolerates_loss(configuration: &Configuration) -> bool {
 }
 
 impl PartialLease {
-    /// Sets the flag on every member unless an eviction is under way, and returns whether it did.
+    /// Sets the flag on the members unless an eviction is under way, and returns whether it did.
     /// Every shard must have two complete replicas.
+    ///
+    /// A member that still waits for its share of the primaries gets no flag. A rolling restart would otherwise
+    /// go on, and pile all primaries on the members that it reaches last.
     pub(super) async fn declare_ready(&self) -> Result<bool, JoinError> {
-        // A report stays posted until its ballot is over, so the reports are read first.
+        // A vote stays posted until its ballot is over, so the votes are read first.
         if !self.fabric.has_bug(SeededBug("ready-during-vote"))
-            && (self.has_suspect_report().await? || self.has_accepted_change().await?)
+            && (self.has_eviction_vote().await? || self.has_accepted_change().await?)
         {
             return Ok(false);
         }
-        try_join_all(self.list_links().map(|(_, link)| send_call(link, &Call::SetReady))).await?;
+        let load = Load::new(&self.configuration);
+        let waits_for_share = self.configuration.is_rebalancing
+            && !self.fabric.has_bug(SeededBug("ready-without-primaries"));
+        let links = self.list_links().filter(|it| !(waits_for_share && load.lacks_primaries(it.0)));
+        try_join_all(links.map(|(_, link)| send_call(link, &Call::SetReady))).await?;
         Ok(true)
     }
 
-    /// The first two members are the witnesses of all votes.
-    async fn has_suspect_report(&self) -> Result<bool, JoinError> {
-        let witnesses = self.list_links().take(2).map(|(_, link)| read_reports(link));
-        let reporters = try_join_all(witnesses).await?;
-        Ok(reporters.iter().flatten().any(|reporter| {
-            let members = &self.configuration.members;
-            members.iter().any(|it| reporter.has_posted(Report::Suspect(it.incarnation)))
-        }))
+    /// A vote is posted outside the failure domain of its suspects, so one of any two domains has it.
+    async fn has_eviction_vote(&self) -> Result<bool, JoinError> {
+        let domains = self.configuration.list_domains();
+        let witnesses = domains.iter().take(2).filter_map(|members| self.get_link(members[0]));
+        let voters = try_join_all(witnesses.map(read_reports)).await?;
+        Ok(voters.iter().flatten().any(|voter| matches!(voter.vote, Vote::Eviction(_))))
     }
 }

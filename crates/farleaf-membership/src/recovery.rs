@@ -15,7 +15,7 @@ use farleaf_layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use futures::future::try_join_all;
 
 use super::attempt::{Attempt, Mode};
-use super::change::Change;
+use super::change::{Change, encode_member_mask};
 use super::configuration::{Configuration, LossRecord, Replica};
 use super::contact::sleep_randomly;
 use super::error::{JoinError, RecoveryError};
@@ -157,7 +157,7 @@ impl Recovery {
                 && !lease.fabric.has_bug(SeededBug("salvage-counts-unused-epoch"));
             let create_change = |successors| Change::Recover {
                 owner: self.owner,
-                missing_mask: lease.list_missing().iter().map(|member| 1 << member).sum(),
+                missing_mask: encode_member_mask(&lease.list_missing()),
                 successors,
                 has_all_shards: survivors.sources.iter().all(Option::is_some),
                 is_epoch_unused,

@@ -1,7 +1,7 @@
 //! Reverses an eviction that no session has used.
 //!
 //! An eviction can be chosen long before it is installed, and another member may be lost by then. The
-//! evicted member then has the only copy of some shards, and that copy is exact until a session starts.
+//! evicted members then have the only copy of some shards, and that copy is exact until a session starts.
 //!
 //! Paxos orders the two events. A session first has every member promise [`SESSION_BALLOT`], and starts
 //! only if none has accepted a value. [`Change::Reinstate`] is proposed only in a lower ballot, as is
@@ -13,7 +13,6 @@ use futures::future::{ready, try_join_all};
 
 use super::acceptor::{AcceptorState, SESSION_BALLOT};
 use super::change::Change;
-use super::contact::Contact;
 use super::error::JoinError;
 use super::heartbeat::get_silence_timeout;
 use super::joiner::Joiner;
@@ -25,7 +24,7 @@ impl PartialLease {
     /// As [`PartialLease::has_accepted_change`]. If it returns `false` for a lease on all members, no
     /// reinstatement is ever chosen in this epoch.
     pub(super) async fn prevent_reinstatement(&self) -> Result<bool, JoinError> {
-        if self.configuration.find_just_evicted().is_none()
+        if self.configuration.list_just_evicted().is_empty()
             || self.fabric.has_bug(SeededBug("reinstate-after-session"))
         {
             return self.has_accepted_change().await;
@@ -53,7 +52,7 @@ impl PartialLease {
         &self,
         joiner: &Joiner,
     ) -> Result<(), JoinError> {
-        if self.configuration.find_just_evicted().is_none() {
+        if self.configuration.list_just_evicted().is_empty() {
             return Ok(());
         }
         self.report_drained();
@@ -63,26 +62,28 @@ impl PartialLease {
 
     /// Returns whether this epoch began with an eviction, and has had no session so far.
     pub(super) async fn check_epoch_unused(&self) -> Result<bool, JoinError> {
-        Ok(self.configuration.find_just_evicted().is_some()
+        Ok(!self.configuration.list_just_evicted().is_empty()
             && self.read_acceptor_states().await?.iter().all(|it| it.promised < SESSION_BALLOT))
     }
 
-    /// Returns [`Change::Reinstate`] if this epoch began with an eviction, has had no session, and the
-    /// evicted member answers at a known address. Its starts are verified once it is a member again.
+    /// Returns [`Change::Reinstate`] if this epoch began with an eviction, has had no session, and each
+    /// evicted member answers at a known address. Their starts are verified once they are members again.
     pub(super) async fn prepare_reinstatement(
         &self,
         joiner: &Joiner,
     ) -> Result<Option<Change>, JoinError> {
-        let Some(former) = self.configuration.find_just_evicted() else { return Ok(None) };
         if !self.check_epoch_unused().await? {
             return Ok(None);
         }
-        let is_intact = |contact: Contact| {
-            joiner.known_starts.is_member(&contact, former.member.incarnation)
-                && contact.info.epoch < former.epoch
-        };
+        let mut pending: Vec<_> = self.configuration.list_just_evicted().iter().collect();
         let probes = probe_addresses(&self.fabric, self.list_other_addresses(joiner));
-        let search = probes.any(|(_, contact)| ready(contact.is_some_and(is_intact)));
+        let search = probes.filter_map(|(_, contact)| ready(contact)).any(|contact| {
+            pending.retain(|former| {
+                !joiner.known_starts.is_member(&contact, former.member.incarnation)
+                    || contact.info.epoch >= former.epoch
+            });
+            ready(pending.is_empty())
+        });
         let is_found =
             self.fabric.run_with_timeout(get_silence_timeout(&self.fabric), search).await;
         Ok((is_found == Some(true)).then_some(Change::Reinstate))

@@ -1,16 +1,18 @@
-//! What a lease tells the other workers: one word on each member, indexed by its scratch slot.
+//! What a lease tells the other workers: a report and a vote on each member, indexed by its scratch slot.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use farleaf_fabric::control::LeaseInfo;
-use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Fabric, Incarnation, LeaseId, Link, SeededBug};
+use futures::future::try_join_all;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::change::encode_member_mask;
 use super::contact::{get_process_tag, list_leases};
 use super::error::JoinError;
-use super::lease::OpenLink;
-use super::metadata::{locate_report, wait_for_verb};
+use super::lease::{OpenLink, PartialLease};
+use super::metadata::{REPORT_ENTRY_BYTES, locate_report, locate_vote, wait_for_verb};
 
 /// The vote of one process, in fixed point.
 const WHOLE_VOTE: u64 = 1 << 32;
@@ -21,8 +23,6 @@ pub(super) enum Report {
     None,
     /// The lease only observes, so it blocks no eviction and no planned change.
     Abstention,
-    /// The member with this incarnation is unreachable.
-    Suspect(Incarnation),
     /// The member with this incarnation answers much later than the others.
     Slow(Incarnation),
     /// The worker is ready for a planned change.
@@ -37,7 +37,6 @@ impl Report {
         match self {
             Self::None => 0,
             Self::Abstention => lease.0,
-            Self::Suspect(incarnation) => lease.0 ^ (incarnation.0 | 1 << 63),
             Self::Slow(incarnation) => lease.0 ^ (!incarnation.0 | 1 << 63),
             Self::Drained => lease.0 ^ 1,
             Self::Backlog => lease.0 ^ 2,
@@ -50,10 +49,79 @@ impl Report {
     }
 }
 
-/// A live lease and its report word.
+/// The servers that a lease cannot reach.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Vote {
+    None,
+    /// The set of members with this hash should be evicted.
+    Eviction(u32),
+    /// An evicted server should not be readmitted if the bit of its index, modulo 32, is set.
+    Veto(u32),
+}
+
+impl Vote {
+    pub(super) fn for_eviction(members: &[usize]) -> Self {
+        Self::Eviction(xxh3_64(&encode_member_mask(members).to_le_bytes()) as u32)
+    }
+
+    /// The word includes a hash of the lease id, so the next user of the slot does not inherit it.
+    fn encode(self, lease: LeaseId) -> u64 {
+        let (kind, payload) = match self {
+            Self::None => (0, 0),
+            Self::Eviction(hash) => (1, hash),
+            Self::Veto(mask) => (2, mask),
+        };
+        (kind << 32 | u64::from(payload)) ^ xxh3_64(&lease.0.to_le_bytes())
+    }
+
+    fn decode(word: u64, lease: LeaseId) -> Self {
+        let word = word ^ Self::None.encode(lease);
+        match word >> 32 {
+            1 => Self::Eviction(word as u32),
+            2 => Self::Veto(word as u32),
+            _ => Self::None,
+        }
+    }
+}
+
+impl PartialLease {
+    /// Replaces the vote of this lease on every open member.
+    pub(super) fn post_vote(&self, vote: Vote) {
+        for OpenLink { link, slot } in self.members.iter().flatten() {
+            link.write_word(locate_vote(*slot), vote.encode(self.id));
+        }
+    }
+
+    /// Returns the live leases of the first open member. If the link between two zones has failed, only a
+    /// third one sees all of them, so in a pool with zones it returns the longer list of two zones.
+    pub(super) async fn read_voters(&self) -> Result<Vec<Reporter>, JoinError> {
+        let (first_member, first_link) = self.list_links().next().expect("the lease is open");
+        let second = self.list_links().find(|&(member, _)| {
+            self.configuration.has_zones()
+                && !self.configuration.is_same_domain(first_member, member)
+                && !self.fabric.has_bug(SeededBug("count-votes-in-one-zone"))
+        });
+        let links = [first_link].into_iter().chain(second.map(|it| it.1));
+        let lists = try_join_all(links.map(read_reports)).await?;
+        Ok(lists.into_iter().max_by_key(Vec::len).expect("one list was read"))
+    }
+
+    /// Returns the vote for the eviction of each zone.
+    pub(super) fn list_zone_votes(&self) -> Vec<Vote> {
+        match self.configuration.has_zones() {
+            true => {
+                self.configuration.list_domains().iter().map(|it| Vote::for_eviction(it)).collect()
+            }
+            false => Vec::new(),
+        }
+    }
+}
+
+/// A live lease, its report word and its vote.
 pub(super) struct Reporter {
     pub(super) lease: LeaseInfo,
     word: u64,
+    pub(super) vote: Vote,
 }
 
 impl Reporter {
@@ -62,15 +130,24 @@ impl Reporter {
     }
 }
 
-/// The support for one report.
+/// The support for one report or vote. Two counts among the same voters are ordered by it.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Votes {
     in_favor: u64,
     total: u64,
 }
 
 impl Votes {
-    /// The leases of a process share its routes, so they share one vote.
     pub(super) fn count(fabric: &Fabric, voters: &[Reporter], report: Report) -> Self {
+        Self::count_matching(fabric, voters, |voter| voter.has_posted(report))
+    }
+
+    /// The leases of a process share its routes, so they share one vote.
+    pub(super) fn count_matching(
+        fabric: &Fabric,
+        voters: &[Reporter],
+        is_in_favor: impl Fn(&Reporter) -> bool,
+    ) -> Self {
         // By process: the number of its reporters and of its leases.
         let mut processes = BTreeMap::<u64, (u64, u64)>::new();
         for voter in voters.iter().filter(|voter| !voter.has_posted(Report::Abstention)) {
@@ -79,7 +156,7 @@ impl Votes {
                 false => get_process_tag(voter.lease.id),
             };
             let (reporter_count, lease_count) = processes.entry(process).or_default();
-            *reporter_count += u64::from(voter.has_posted(report));
+            *reporter_count += u64::from(is_in_favor(voter));
             *lease_count += 1;
         }
         let get_vote = |(reporter_count, lease_count)| WHOLE_VOTE * reporter_count / lease_count;
@@ -97,8 +174,11 @@ pub(super) async fn read_reports(link: &Rc<Link>) -> Result<Vec<Reporter>, JoinE
     let mut leases = list_leases(link).await?.leases;
     leases.retain(|lease| lease.ended_for_ms.is_none());
     let slot_count = leases.last().map_or(0, |lease| lease.slot as usize + 1);
-    let words = wait_for_verb(link, link.read(locate_report(0), slot_count * WORD_BYTES)).await?;
-    let create_reporter =
-        |lease: LeaseInfo| Reporter { lease, word: words.get_word(lease.slot as usize) };
+    let words = link.read(locate_report(0), slot_count * REPORT_ENTRY_BYTES);
+    let words = wait_for_verb(link, words).await?;
+    let create_reporter = |lease: LeaseInfo| {
+        let [word, vote_word] = [0, 1].map(|index| words.get_word(2 * lease.slot as usize + index));
+        Reporter { lease, word, vote: Vote::decode(vote_word, lease.id) }
+    };
     Ok(leases.into_iter().map(create_reporter).collect())
 }

@@ -1,6 +1,6 @@
 //! What a recovery cannot verify, and which consent of the operator overrides it.
 
-use super::configuration::{Configuration, MIN_MEMBERS, Replica};
+use super::configuration::{Configuration, Replica};
 use super::error::JoinError;
 
 /// A fact that a recovery cannot verify, and that the operator must confirm.
@@ -10,8 +10,8 @@ pub enum RecoveryRisk {
     #[error("memory server {address} does not answer, and may still have the last copy of a shard")]
     UnreachableCopy { address: String },
     #[error(
-        "memory server {address} is the only survivor, so nothing proves that the others had not \
-         evicted it, in which case its data is stale"
+        "memory server {address} is the only survivor, or its zone is, so nothing proves that the others \
+         had not evicted it, in which case its data is stale"
     )]
     SingleSurvivor { address: String },
     #[error(
@@ -74,9 +74,12 @@ impl RecoveryRisk {
             return Some(Self::NewerServer { address });
         }
         let get_address = |member: usize| members[member].address.clone();
-        // A change is stored on all members but one, so two survivors would know of a later epoch.
+        // A change is stored on all members that stay, so the survivors know of it unless it has evicted them all.
         let survivors: Vec<_> = (0..members.len()).filter(|&it| errors[it].is_none()).collect();
-        if survivors.len() == 1 && members.len() >= MIN_MEMBERS {
+        let is_one_domain =
+            survivors.iter().all(|&it| configuration.is_same_domain(survivors[0], it));
+        if !survivors.is_empty() && is_one_domain && configuration.has_majority_without(&survivors)
+        {
             return Some(Self::SingleSurvivor { address: get_address(survivors[0]) });
         }
         let is_unreachable =
@@ -87,9 +90,9 @@ impl RecoveryRisk {
         if let Some(address) = holder.map(get_address).or(unreachable_former) {
             return Some(Self::UnreachableCopy { address });
         }
-        // Two removed members pass for two survivors, and one of two evicts the other after its restart.
+        // Removed members pass for the survivors of the pool, unless the check above would refuse them.
         let unreachable: Vec<_> = (0..members.len()).filter(is_unreachable).collect();
-        let is_unfenced = unreachable.len() > usize::from(members.len() >= MIN_MEMBERS);
+        let is_unfenced = !configuration.permits_eviction(&unreachable);
         is_unfenced.then(|| Self::UnfencedServer { address: get_address(unreachable[0]) })
     }
 }

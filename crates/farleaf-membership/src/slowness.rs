@@ -103,8 +103,8 @@ pub(super) async fn check_slow_candidate(lease: &Lease, address: &str) -> Result
 }
 
 impl PartialLease {
-    /// Returns the member that collects the reports of slow members. The first two and the last one
-    /// collect other reports, so the smallest pool has none.
+    /// Returns the member that collects the reports of slow members. The last one collects other reports, so
+    /// the smallest pool has none.
     fn get_slowness_witness(&self) -> Option<&OpenLink> {
         self.members.get(2).filter(|_| self.members.len() > MIN_MEMBERS)?.as_ref()
     }

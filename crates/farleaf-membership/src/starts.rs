@@ -360,7 +360,7 @@ impl PartialLease {
         }
     }
 
-    /// Returns whether only a member that is missing with `error` could prove that the open members have the latest
+    /// Returns whether only the members that are missing with `error` could prove that the open members have the latest
     /// data: each of them has restarted since all members last answered together. Its old image has proved that.
     pub(super) async fn check_unverified_images(
         &self,

@@ -1,5 +1,7 @@
 //! A read-only summary of a pool.
 
+mod losses;
+
 use std::rc::Rc;
 
 use farleaf_fabric::Fabric;
@@ -7,9 +9,11 @@ use farleaf_layout::{GROUP_NODES, NODE_BYTES};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use self::losses::Redundancy;
+pub use self::losses::{LossEffect, ZoneStatus};
 use super::attempt::{Attempt, Mode};
 use super::change::Change;
-use super::configuration::{MIN_MEMBERS, Purpose};
+use super::configuration::Purpose;
 use super::contact::{count_live_leases, list_leases, sleep_randomly};
 use super::error::JoinError;
 use super::heartbeat::TICK;
@@ -44,6 +48,12 @@ pub enum MemberState {
 pub struct MemberStatus {
     /// The address in the configuration.
     pub address: String,
+    /// The zone in the configuration.
+    pub zone: Option<String>,
+    /// The zone with which the server runs, or else [`MemberStatus::zone`] if it does not answer.
+    pub reported_zone: Option<String>,
+    /// What its loss would cause now.
+    pub if_lost: LossEffect,
     /// Whether it answers.
     pub state: MemberState,
     /// Node space, including the room reserved for the replicas of a lost server.
@@ -69,6 +79,10 @@ pub struct Status {
     pub upgrade_obstacle: Option<String>,
     /// The members.
     pub memory_servers: Vec<MemberStatus>,
+    /// The zones of the members and of the evicted servers, by name. It is empty in a pool without zones.
+    pub zones: Vec<ZoneStatus>,
+    /// Shards whose two copies are still in one zone, after a change of the zones.
+    pub single_zone_shards: u64,
     /// Addresses at which a server is admitted again when it answers.
     pub evicted_servers: Vec<String>,
     /// The member whose state is [`MemberState::Slow`], if any.
@@ -100,7 +114,7 @@ pub struct Status {
     pub moving_shards: u64,
     /// Whether a drain, a rebalancing or another configuration change is unfinished.
     pub is_reconfiguring: bool,
-    /// Whether the members have room to re-replicate any one of them.
+    /// Whether the members have room to re-replicate any one zone, or any one member in a pool without zones.
     pub has_reserve: bool,
     /// Size of the allocated nodes.
     pub used_bytes: u64,
@@ -112,14 +126,15 @@ impl Status {
     /// Returns whether the pool serves reads and writes of every key. That is not so while a shard has no
     /// backup, or a member is missing whose shards have no room on the others.
     pub fn is_healthy(&self) -> bool {
-        let is_missing = |member: &MemberStatus| {
+        let blocks_writes = |member: &MemberStatus| {
             matches!(member.state, MemberState::Unreachable | MemberState::Restarted)
+                && member.if_lost != LossEffect::Tolerated
         };
         !self.is_stopped
             && !self.is_restoring
             && self.lost_ranges == 0
             && self.shards_without_backup == 0
-            && (self.has_reserve || !self.memory_servers.iter().any(is_missing))
+            && !self.memory_servers.iter().any(blocks_writes)
     }
 }
 
@@ -170,15 +185,16 @@ async fn read_status(
     let shard_tables = configuration.geometry.get_shard_nodes() / GROUP_NODES;
     let stride = (shards.len() * shard_tables as usize).div_ceil(max_table_count).max(1);
     let slow_member = lease.find_slow_member().await?;
-    let (table, progress, accepted_changes, used_counts) = futures::try_join!(
+    let (table, progress, accepted_changes, reported_zones, used_counts) = futures::try_join!(
         list_leases(link),
         lease.read_progress(transfers),
         lease.read_accepted_changes(),
+        lease.read_reported_zones(),
         try_join_all((0..shards.len()).map(|shard| count_used_nodes(lease, shard, stride))),
     )?;
 
     let is_missing = |member: u16| {
-        let is_removed = |change: &Change| change.removes_member(configuration, member.into());
+        let is_removed = |change: &Change| change.removes_member(member.into());
         errors[usize::from(member)].is_some() || accepted_changes.iter().any(is_removed)
     };
     let is_lost = |member: usize| {
@@ -190,7 +206,7 @@ async fn read_status(
     let sources = configuration.find_sources(&progress, is_lost);
     let lost_shards = sources.iter().filter(|source| source.is_none()).count() as u64;
     let (mut copying_shards, mut copied_shards, mut moving_shards) = (0, 0, 0);
-    for (transfer, progress) in transfers.iter().zip(progress) {
+    for (transfer, progress) in transfers.iter().zip(&progress) {
         match transfer.purpose {
             Purpose::Replicate if progress.is_complete => copied_shards += 1,
             Purpose::Replicate => {
@@ -203,13 +219,13 @@ async fn read_status(
     }
 
     let lost_members: Vec<_> = (0..errors.len()).filter(|&member| is_lost(member)).collect();
-    let can_evict = match lost_members[..] {
-        [] => true,
-        [member] => {
-            let error = errors[member].as_ref().expect("it is lost");
-            errors.len() >= MIN_MEMBERS && !lease.check_unverified_images(error).await?
+    let lost_errors = lost_members.iter().filter_map(|&member| errors[member].clone());
+    let can_evict = match JoinError::find_weakest_evidence(lost_errors) {
+        Some(error) => {
+            configuration.permits_eviction(&lost_members)
+                && !lease.check_unverified_images(&error).await?
         }
-        _ => false,
+        None => true,
     };
 
     let has_next_level = configuration.level < lease.fabric.get_max_level();
@@ -219,12 +235,17 @@ async fn read_status(
     };
 
     let load = Load::new(configuration);
+    let redundancy =
+        Redundancy { configuration, load: &load, progress: &progress, lost_members: &lost_members };
     let shard_bytes = u64::from(configuration.geometry.get_shard_nodes()) * NODE_BYTES as u64;
     let describe_member = |index: usize| {
         let member = &configuration.members[index];
         let replicas = shards.iter().zip(&used_counts).filter(|(s, _)| s.get_role(index).is_some());
         MemberStatus {
             address: member.address.clone(),
+            zone: member.zone.map(String::from),
+            reported_zone: reported_zones[index].map(String::from),
+            if_lost: redundancy.predict_loss(&[index]),
             state: match errors[index] {
                 None if member.is_draining => MemberState::Draining,
                 None if slow_member == Some(index) => MemberState::Slow,
@@ -245,6 +266,8 @@ async fn read_status(
         can_upgrade: has_next_level && upgrade_obstacle.is_none() && lost_members.is_empty(),
         upgrade_obstacle,
         memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
+        zones: redundancy.describe_zones(),
+        single_zone_shards: configuration.count_single_zone_shards() as u64,
         evicted_servers: configuration.list_evicted_addresses().cloned().collect(),
         slow_servers: Vec::from_iter(
             slow_member.map(|member| configuration.members[member].address.clone()),

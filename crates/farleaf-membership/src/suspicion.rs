@@ -1,4 +1,4 @@
-//! What a lease does when one member fails or falls silent.
+//! What a lease does when the members of one failure domain fail or fall silent.
 //!
 //! The lease stays open on the other members and votes there. An eviction therefore waits for no
 //! new connection, the shards of the other members stay available until the epoch rises, and a
@@ -8,7 +8,8 @@ use std::future::pending;
 use std::pin::pin;
 
 use farleaf_fabric::{Link, LinkError};
-use futures::future::{Either, join_all, select};
+use futures::FutureExt;
+use futures::future::{Either, LocalBoxFuture, Shared, join_all, select, select_all, try_join_all};
 
 use super::contact::Contact;
 use super::error::{JoinError, SessionEnd};
@@ -16,27 +17,28 @@ use super::heartbeat::{TICK, get_silence_timeout, sleep_in_steps, wait_for_isola
 use super::joiner::Joiner;
 use super::joiner::search::Replies;
 use super::lease::{Lease, PartialLease};
+use super::report::Vote;
 
 /// A vote gets half of the silence timeout and this many round trips. Then the fault is probably
 /// this worker's link, and the other workers need its locks.
 const VOTE_ROUND_TRIPS: u32 = 16;
 
+#[derive(Clone, Copy)]
 enum Verdict {
-    /// The suspect has replied on the link of the lease.
+    /// A suspect has replied on the link of the lease.
     Cleared,
     /// The lease has ended, or is of no further use.
     LeaseLost,
 }
 
-/// Sends the heartbeats of `lease`, votes against a lost member, and returns when the lease must
-/// end. It leaves the suspect, if there is one, with `joiner`.
+/// Sends the heartbeats of `lease`, votes against lost members, and returns when the lease must
+/// end. It leaves the suspects with `joiner`.
 pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEnd {
     let isolation = pin!(wait_for_isolation(&lease.fabric, lease.id, &lease.links));
     match select(pin!(resolve_alarms(lease, joiner)), isolation).await {
         Either::Left((end, _)) => end,
         Either::Right((end, _)) => {
-            joiner.record_session_end(&end);
-            joiner.clear_suspect();
+            joiner.clear_suspects();
             end
         }
     }
@@ -44,33 +46,32 @@ pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEn
 
 /// Reaches a verdict on each member that fails or falls silent, until one of them ends the lease.
 async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
-    if lease.links.len() == 1 {
-        // No other member could hold a vote.
+    if lease.configuration.list_evictable_with(0).len() == lease.links.len() {
+        // No other failure domain could hold a vote.
         return lease.to_partial().monitor_links(|| get_silence_timeout(&lease.fabric)).await;
     }
     // Silence is counted in whole ticks, so the alarm comes at about half of the timeout.
     let get_alarm_timeout = || (get_silence_timeout(&lease.fabric) - TICK) / 2;
     loop {
-        let mut others = lease.to_partial();
-        let alarm = others.monitor_links(get_alarm_timeout).await;
+        let alarm = lease.to_partial().monitor_links(get_alarm_timeout).await;
         joiner.record_session_end(&alarm);
-        let suspect = alarm.get_suspect().and_then(|address| {
-            // A member may answer at another address than its own.
-            lease.links.iter().position(|link| link.get_address() == address)
-        });
-        let Some(suspect) = suspect else { return alarm };
+        let find_suspect = |end: &SessionEnd| lease.find_link(end.get_suspect()?);
+        let Some(suspect) = find_suspect(&alarm) else { return alarm };
         tracing::debug!(%alarm, "a member is suspected");
-        others.members[suspect] = None;
-        let suspicion = Suspicion { joiner, others: &others, suspect, link: &lease.links[suspect] };
-        match others.run_with_heartbeats(suspicion.reach_verdict()).await {
+        let domain = lease.configuration.list_evictable_with(suspect);
+        match reach_verdict(lease, joiner, &domain).await {
             Ok(Verdict::Cleared) => {
                 lease.fabric.count_event("suspect_cleared");
-                joiner.clear_suspect();
+                joiner.clear_suspects();
                 joiner.close_spare_links();
             }
+            Err(end) if find_suspect(&end).is_some_and(|member| domain.contains(&member)) => {
+                // The members of a zone seldom fail at the same instant. The next vote includes this one.
+                lease.to_partial().post_vote(Vote::None);
+            }
             Err(end) if end.get_suspect().is_some() => {
-                // With two members missing, the failure is probably on this worker's side.
-                joiner.clear_suspect();
+                // With two failure domains missing, the failure is probably on this worker's side.
+                joiner.clear_suspects();
                 return end;
             }
             Ok(Verdict::LeaseLost) | Err(_) => return alarm,
@@ -78,51 +79,103 @@ async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
     }
 }
 
+/// Examines all members of `domain`, and votes against the lost ones. It fails if another member does.
+async fn reach_verdict(
+    lease: &Lease,
+    joiner: &Joiner,
+    domain: &[usize],
+) -> Result<Verdict, SessionEnd> {
+    let (fabric, others) = (&lease.fabric, &lease.to_partial().exclude_members(domain));
+    let create_suspicion = |&member: &usize| {
+        let link = &lease.links[member];
+        Suspicion {
+            joiner,
+            others,
+            member,
+            link,
+            reply: wait_for_reply(link).boxed_local().shared(),
+        }
+    };
+    let suspicions: Vec<_> = domain.iter().map(create_suspicion).collect();
+    let examinations = try_join_all(suspicions.iter().map(Suspicion::examine_member));
+    let losses = match others.run_with_heartbeats(examinations).await? {
+        Ok(losses) => losses,
+        Err(verdict) => return Ok(verdict),
+    };
+    let suspects: Vec<_> =
+        suspicions.iter().zip(&losses).filter(|it| it.1.is_some()).map(|it| it.0).collect();
+    let Some(loss) = JoinError::find_weakest_evidence(losses.into_iter().flatten()) else {
+        return Ok(Verdict::Cleared);
+    };
+    let members: Vec<_> = suspects.iter().map(|suspect| suspect.member).collect();
+    let survivors = lease.to_partial().exclude_members(&members);
+    joiner.open_spare_links(&survivors);
+    let time_limit = get_silence_timeout(fabric) / 2 + VOTE_ROUND_TRIPS * fabric.get_round_trip();
+    let reply = select_all(suspects.iter().map(|suspect| suspect.reply.clone()));
+    let vote = survivors.run_vote(
+        joiner,
+        false,
+        || loss.clone(),
+        fabric.run_with_timeout(time_limit, reply),
+    );
+    Ok(survivors
+        .run_with_heartbeats(vote)
+        .await?
+        .ok()
+        .flatten()
+        .map_or(Verdict::LeaseLost, |it| it.0))
+}
+
+/// Waits for a reply on the `link` to a suspect. It stays pending if the link is broken.
+async fn wait_for_reply(link: &Link) -> Verdict {
+    match link.ping().await {
+        Ok(_) => Verdict::Cleared,
+        Err(LinkError::Disconnected(_)) => pending().await,
+        Err(_) => Verdict::LeaseLost,
+    }
+}
+
 struct Suspicion<'a> {
     joiner: &'a Joiner,
-    /// The lease, without the suspect.
+    /// The lease, without the failure domain of the suspect.
     others: &'a PartialLease,
-    suspect: usize,
+    member: usize,
     /// The link of the lease to the suspect.
     link: &'a Link,
+    /// The result of [`wait_for_reply`] on that link.
+    reply: Shared<LocalBoxFuture<'a, Verdict>>,
 }
 
 impl Suspicion<'_> {
-    async fn reach_verdict(&self) -> Verdict {
-        let mut reply = pin!(self.wait_for_reply());
+    /// Returns the evidence that the member is lost, or `None` if it has replied. It fails if the lease is lost.
+    async fn examine_member(&self) -> Result<Option<JoinError>, Verdict> {
+        let address = self.link.get_address();
         let evidence = async {
             match select(pin!(self.probe_suspect()), pin!(self.confirm_silence())).await {
                 Either::Left((loss, _)) => loss,
-                Either::Right(_) => Some(JoinError::from_silence(self.link.get_address())),
+                Either::Right(_) => Some(JoinError::from_silence(address)),
             }
         };
         let (fabric, timeout) = (&self.others.fabric, get_silence_timeout(&self.others.fabric));
-        let loss = match select(reply.as_mut(), pin!(evidence)).await {
-            Either::Left((verdict, _)) => return verdict,
-            Either::Right((loss, _)) => loss,
+        let verdict = match select(self.reply.clone(), pin!(evidence)).await {
+            Either::Left((verdict, _)) => verdict,
+            Either::Right((Some(loss), _)) => {
+                self.joiner.add_suspect(address);
+                return Ok(Some(loss));
+            }
+            Either::Right((None, _)) => {
+                // Only the link is known to be slow or broken.
+                self.joiner.remove_suspect(address);
+                let failure = pin!(self.link.wait_for_failure());
+                match fabric.run_with_timeout(timeout, select(self.reply.clone(), failure)).await {
+                    Some(Either::Left((verdict, _))) => verdict,
+                    _ => Verdict::LeaseLost,
+                }
+            }
         };
-        let Some(loss) = loss else {
-            // Only the link is known to be slow or broken.
-            self.joiner.clear_suspect();
-            let failure = pin!(self.link.wait_for_failure());
-            return match fabric.run_with_timeout(timeout, select(reply, failure)).await {
-                Some(Either::Left((verdict, _))) => verdict,
-                _ => Verdict::LeaseLost,
-            };
-        };
-        self.joiner.open_spare_links(self.others);
-        let time_limit = timeout / 2 + VOTE_ROUND_TRIPS * fabric.get_round_trip();
-        let end = fabric.run_with_timeout(time_limit, reply);
-        let vote = self.others.run_vote(self.joiner, self.suspect, false, || loss.clone(), end);
-        vote.await.ok().flatten().unwrap_or(Verdict::LeaseLost)
-    }
-
-    /// Waits for a reply of the suspect to the lease. It stays pending if the link is broken.
-    async fn wait_for_reply(&self) -> Verdict {
-        match self.link.ping().await {
-            Ok(_) => Verdict::Cleared,
-            Err(LinkError::Disconnected(_)) => pending().await,
-            Err(_) => Verdict::LeaseLost,
+        match verdict {
+            Verdict::Cleared => Ok(None),
+            Verdict::LeaseLost => Err(verdict),
         }
     }
 
@@ -130,7 +183,7 @@ impl Suspicion<'_> {
     /// the evidence of a loss, or `None` if the member runs or cannot be probed.
     async fn probe_suspect(&self) -> Option<JoinError> {
         let PartialLease { fabric, configuration, .. } = self.others;
-        let incarnation = configuration.members[self.suspect].incarnation;
+        let incarnation = configuration.members[self.member].incarnation;
         let error = match Contact::connect(fabric, self.link.get_address()).await {
             Ok(contact) if contact.info.incarnation == incarnation => return None,
             Ok(contact) => {
@@ -147,7 +200,7 @@ impl Suspicion<'_> {
         (!matches!(error, JoinError::OutOfResources { .. })).then_some(error)
     }
 
-    /// Waits for the second half of the silence timeout, which starts when all other members have
+    /// Waits for the second half of the silence timeout, which starts when the other failure domains have
     /// replied. A worker that was cut off itself thus blames no member.
     async fn confirm_silence(&self) {
         let fabric = &self.others.fabric;

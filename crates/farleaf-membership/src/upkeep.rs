@@ -111,8 +111,12 @@ impl Upkeep {
             Either::Left((end, _)) if end.get_suspect().is_some() || self.is_steady() => end,
             _ => SessionEnd::Reconfiguration,
         };
-        if let SessionEnd::Silent { address, .. } = &end {
-            joiner.silent_address.replace(Some(address.clone()));
+        if let SessionEnd::Silent { address, .. } = &end
+            && let Some(member) = self.lease.find_link(address)
+        {
+            let members = self.lease.configuration.list_domain_members(member).into_iter();
+            let addresses = members.map(|it| self.lease.links[it].get_address().to_owned());
+            joiner.silent_addresses.replace(addresses.collect());
         }
         end
     }
@@ -289,12 +293,12 @@ impl Upkeep {
         // evicted again at once.
         let accepts_slow =
             !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
-        let probe = async |evicted: &EvictedServer| {
+        let probe = async |(index, evicted): (usize, &EvictedServer)| {
             let address = &joiner.locate_evicted(&self.lease, evicted).await;
             if (accepts_slow || !check_slow_candidate(&self.lease, address).await?)
                 && check_usable_link(&self.lease, address).await?
             {
-                if check_vetoed(&self.lease, evicted).await? {
+                if check_vetoed(&self.lease, index).await? {
                     fabric.count_event("readmission_vetoed");
                     return Ok(());
                 }
@@ -312,7 +316,9 @@ impl Upkeep {
             if !is_urgent {
                 self.wait_for_backlogs(MAX_READMISSION_WAIT).await?;
             }
-            for result in join_all(configuration.evicted_servers.iter().map(probe)).await {
+            for result in
+                join_all(configuration.evicted_servers.iter().enumerate().map(probe)).await
+            {
                 if let Err(error) = result {
                     tracing::debug!(%error, "an evicted server was not admitted");
                 }

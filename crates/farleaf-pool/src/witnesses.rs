@@ -4,8 +4,9 @@
 //! shard with that member, to accept a frame that left after the read was posted. The first to answer counts.
 //!
 //! If both have accepted a frame, no later epoch has had a session. Such a session needs all of its members in
-//! its epoch, so both would have been evicted before either left this one. The second eviction would have
-//! discarded the only copy of their shard. Only a forced recovery does that, and it waits for this session to end.
+//! its epoch, so both would have been evicted before either left this one. They are in different failure domains,
+//! so that takes two evictions, and the second would have discarded the only copy of their shard.
+//! Only a forced recovery does that, and it waits for this session to end.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

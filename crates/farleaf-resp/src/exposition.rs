@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farleaf::Metrics;
-use farleaf::admin::{MemberState, Status};
+use farleaf::admin::{LossEffect, MemberState, Status};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -210,8 +210,13 @@ impl Scrape {
             ("pool_capacity_bytes", "Limit of pool_used_bytes.", status.capacity_bytes),
             (
                 "pool_has_reserve",
-                "Whether any member can be re-replicated.",
+                "Whether any member, or any zone, can be re-replicated.",
                 status.has_reserve.into(),
+            ),
+            (
+                "pool_critical_zones",
+                "Zones whose loss would stop reads or writes.",
+                status.zones.iter().filter(|it| it.if_lost != LossEffect::Tolerated).count() as u64,
             ),
         ]
         .into_iter()

@@ -1,6 +1,6 @@
 //! The faults of a random run, and how each is injected and healed.
 
-use farleaf_membership::{add_server, force_drain_server, replace_server};
+use farleaf_membership::{add_server, apply_zones, force_drain_server, replace_server};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
@@ -23,6 +23,8 @@ pub(crate) enum FaultClass {
     Membership,
     /// Memory servers stop or crash, and resume from their disks. Any number may overlap.
     Restart,
+    /// It can lose or evict the servers of one zone, with its workers.
+    Zone,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +55,9 @@ pub(crate) enum Fault {
     PauseServer(ServerId),
     /// The worker and the server reach only each other.
     IsolatePair(HostId, ServerId),
+    /// The links between a zone and another one, or all others, fail.
+    CutZones(usize, Option<usize>),
+    ApplyZones,
     AddServer,
     DrainServer(ServerId),
     ReplaceServer(ServerId),
@@ -112,8 +117,48 @@ impl Fault {
             FaultClass::Membership => {
                 &[Self::AddServer, Self::DrainServer(server), Self::ReplaceServer(server)]
             }
+            FaultClass::Zone => unreachable!("a zone fault has several parts"),
         };
         choose(random, faults)
+    }
+
+    /// Draws the parts of a fault of `zone`, in the order of their injection. Its servers lose their data only
+    /// if `may_lose_data`.
+    pub(crate) fn generate_for_zone(
+        zone: usize,
+        may_lose_data: bool,
+        cluster: &Cluster,
+        random: &mut Rng,
+    ) -> Vec<Self> {
+        let zone_count = cluster.network.options.zone_count;
+        let other_zone = (zone + random.usize(1..zone_count)) % zone_count;
+        let (crash, has_disks) = (choose_crash(random), cluster.network.options.disk.is_some());
+        let create_server_fault = |kind, server| match kind {
+            0 if may_lose_data => Self::KillServer(server),
+            1 if may_lose_data => Self::LoseMachine(server),
+            2 if has_disks => {
+                let index = cluster.get_servers().iter().position(|&it| it == server);
+                Self::CrashServers(1 << index.expect("it belongs in the pool"))
+            }
+            3 => Self::PauseServer(server),
+            _ => Self::StopServer(server),
+        };
+        let kind = match random.u8(..8) {
+            0 | 1 => return vec![Self::CutZones(zone, None)],
+            2 => return vec![Self::CutZones(zone, Some(other_zone))],
+            3 => None,
+            _ => Some(random.u8(..4)),
+        };
+        let servers = cluster.list_zone_servers(zone).into_iter();
+        let mut faults: Vec<_> = servers
+            .map(|it| create_server_fault(kind.unwrap_or_else(|| random.u8(..5)), it))
+            .collect();
+        faults.extend(cluster.list_zone_workers(zone).into_iter().map(|worker| match kind {
+            Some(3) => Self::PauseWorker(worker),
+            _ => Self::KillWorker(worker, crash),
+        }));
+        random.shuffle(&mut faults);
+        faults
     }
 
     /// Returns whether this fault ends the lease of its victim however soon it is healed.
@@ -180,6 +225,14 @@ impl Fault {
             Self::PauseServer(server) => network.set_server_paused(server, true),
             Self::IsolatePair(worker, server) => {
                 injection.cuts = Cut::isolate_pair(worker, server, &workers, &servers);
+            }
+            Self::CutZones(zone, other_zone) => {
+                injection.cuts = cluster.list_zone_cuts(zone, other_zone)
+            }
+            Self::ApplyZones => {
+                let (host, _) =
+                    network.spawn_task(async move |fabric| apply_zones(&fabric, &addresses).await);
+                injection.exiting_host = Some(host);
             }
             // A command may be refused or interrupted, which the checks of the pool tolerate.
             Self::AddServer | Self::DrainServer(_) | Self::ReplaceServer(_) => {

@@ -32,6 +32,7 @@ mod run;
 mod runner;
 mod scale;
 mod workload;
+mod zones;
 
 pub use allocation::take_largest_allocation_bytes;
 pub use benchmark::{

@@ -81,6 +81,8 @@ pub struct NetworkOptions {
     pub server_link: Option<LinkSpeed>,
     /// The options of servers that start from now on.
     pub memory: MemoryOptions,
+    /// The servers that start from now on are in one of this many zones, by their id. With 0 they have none.
+    pub zone_count: usize,
     /// With one, the servers that start from now on have a redo log.
     pub disk: Option<DiskOptions>,
     /// The bug that is enabled on hosts that start from now on.
@@ -107,6 +109,7 @@ impl Default for NetworkOptions {
                 scratch_slot_bytes: 256 << 10,
                 ..MemoryOptions::default()
             },
+            zone_count: 0,
             disk: None,
             seeded_bug: None,
             server_without_socket: None,

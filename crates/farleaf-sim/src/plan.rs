@@ -35,6 +35,8 @@ pub struct Plan {
     pub burst_size: usize,
     /// If set, the pool is first filled with large values, of which this many are deleted again.
     pub free_value_count: Option<u16>,
+    /// If it is not 0, the formatted pool restarts in this many zones, and a fault applies them.
+    pub late_zone_count: usize,
     /// The number of groups of overlapping faults. The pool recovers between them.
     pub episode_count: usize,
 }
@@ -86,7 +88,11 @@ impl Plan {
             concurrency =
                 concurrency.min(MAX_REQUESTS_PER_KEY * *key_count as usize / 4 / worker_count);
         }
-        let server_count = choose(random, &[3, 3, 4, 5]);
+        let (server_count, zone_count) = match random.u8(..4) {
+            0 => choose(random, &[(5, 3), (6, 3), (6, 3), (9, 3), (8, 4)]),
+            _ => (choose(random, &[3, 3, 4, 5]), 0),
+        };
+        let late_zone_count = if random.u8(..4) == 0 { zone_count } else { 0 };
         let episode_count = random.usize(1..=3);
         // A burst of requests queues on this link.
         let slow_link =
@@ -109,6 +115,7 @@ impl Plan {
                     server_link,
                     task_interruption_permille,
                     disk,
+                    zone_count: zone_count - late_zone_count,
                     memory: MemoryOptions { scratch_slot_bytes, ..network.memory },
                     ..network
                 },
@@ -121,6 +128,7 @@ impl Plan {
             concurrency,
             burst_size,
             free_value_count,
+            late_zone_count,
             episode_count,
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_fabric::{SeededBug, Timestamp};
+use farleaf_membership::{LossEffect, Status};
 use farleaf_tree::{Cause, Error};
 use fastrand::Rng;
 
@@ -16,7 +17,7 @@ use crate::requests::create_delete;
 use crate::workload::atomic::AtomicShape;
 use crate::workload::choose;
 
-use FaultClass::{Compute, Membership, Memory, Restart};
+use FaultClass::{Compute, Membership, Memory, Restart, Zone};
 
 /// The faults that can overlap, in the order of their injection.
 const EPISODES: &[&[FaultClass]] = &[
@@ -35,6 +36,16 @@ const EPISODES: &[&[FaultClass]] = &[
     &[Restart, Restart, Restart],
     &[Membership, Restart],
     &[Restart],
+];
+/// Two thirds of the episodes of a pool with zones are of these.
+const ZONE_EPISODES: &[&[FaultClass]] = &[
+    &[Zone],
+    &[Zone],
+    &[Zone],
+    &[Zone, Compute],
+    &[Membership, Zone],
+    &[Zone, Membership],
+    &[Zone, Restart],
 ];
 /// The requests that must succeed after the last fault.
 const FINAL_REQUESTS: usize = 100;
@@ -85,6 +96,9 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     };
     run.load.overwrites_unknown_outcomes = true;
     run.load.workload.atomic_shape = atomic_shape;
+    if plan.late_zone_count > 0 {
+        run.cluster.restart_in_zones(plan.late_zone_count);
+    }
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
     plan.noise.apply(&mut run.cluster, &mut run.random);
     if let Some(free_value_count) = plan.free_value_count {
@@ -136,7 +150,11 @@ struct EvictionWindow {
 
 impl Run {
     fn run_episode(&mut self) {
-        let classes = choose(&mut self.random, EPISODES);
+        let has_zones = self.cluster.network.options.zone_count > 0;
+        let status = has_zones.then(|| self.cluster.wait_for_recovery());
+        let episodes = if has_zones && self.random.u8(..3) > 0 { ZONE_EPISODES } else { EPISODES };
+        let classes = choose(&mut self.random, episodes);
+        let mut lacks_zones = status.as_ref().is_some_and(|status| status.zones.is_empty());
         self.eviction_window = None;
         let mut active = Vec::<(Fault, Injection, FaultClass)>::new();
         for &class in classes {
@@ -144,7 +162,15 @@ impl Run {
                 break;
             }
             self.run_to_random_verb();
-            let fault = Fault::generate(class, &self.cluster, &mut self.random);
+            let fault = match class {
+                Zone | Membership if std::mem::take(&mut lacks_zones) => Fault::ApplyZones,
+                Zone => {
+                    let status = status.as_ref().expect("the pool has zones");
+                    self.inject_zone_fault(status, classes, &mut active);
+                    continue;
+                }
+                _ => Fault::generate(class, &self.cluster, &mut self.random),
+            };
             let victim_lease = fault.get_victim().and_then(|victim| self.cluster.get_lease(victim));
             let has_survivor = self.cluster.get_workers().len() > 1;
             active.push((fault, fault.inject(&mut self.cluster), class));
@@ -182,7 +208,9 @@ impl Run {
         self.random.shuffle(&mut active);
         for (fault, injection, class) in active {
             self.heal_fault(fault, &injection, class);
-            self.run_to_random_verb();
+            if class != Zone || self.random.u8(..4) == 0 {
+                self.run_to_random_verb();
+            }
         }
         self.run_for_random_time();
         self.cluster.wait_for_exit(&exiting);
@@ -195,9 +223,37 @@ impl Run {
         }
     }
 
+    /// Injects the parts of a fault of one zone, at once or in turn. `status` is from before the episode of `classes`.
+    fn inject_zone_fault(
+        &mut self,
+        status: &Status,
+        classes: &[FaultClass],
+        active: &mut Vec<(Fault, Injection, FaultClass)>,
+    ) {
+        let zone = self.random.usize(..self.cluster.network.options.zone_count);
+        let name = farleaf_fabric::Zone::for_local_server(zone, zone + 1).map(String::from);
+        let is_evictable = (status.zones.iter())
+            .any(|it| Some(&it.name) == name.as_ref() && it.if_lost <= LossEffect::WritesBlocked);
+        // A drain can take the majority from the other zones, and their restart the proof that they are current.
+        let may_lose_data = is_evictable && classes.iter().all(|it| matches!(it, Zone | Compute));
+        let is_gradual = self.random.u8(..3) == 0;
+        for fault in Fault::generate_for_zone(zone, may_lose_data, &self.cluster, &mut self.random)
+        {
+            active.push((fault, fault.inject(&mut self.cluster), Zone));
+            if is_gradual && fault.get_victim().is_none() {
+                self.run_for_random_time();
+            }
+        }
+        self.fault_count += 1;
+        if classes.len() == 1 && self.random.bool() {
+            self.run_with_trickle(LOCK_RECOVERY_TIME);
+        }
+        self.run_for_random_time();
+    }
+
     fn heal_fault(&mut self, fault: Fault, injection: &Injection, class: FaultClass) {
         fault.heal(injection, &mut self.cluster);
-        if matches!(class, Memory | Restart) {
+        if matches!(class, Memory | Restart | Zone) {
             self.eviction_window = Some(EvictionWindow {
                 deadline: self.cluster.network.get_time() + MAX_EVICTION_DELAY,
                 eviction_count: self.get_eviction_count(),

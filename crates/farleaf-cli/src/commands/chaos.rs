@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 use farleaf_chaos::{Settings, run_chaos};
+use farleaf_launcher::validate_zone_count;
 
+use crate::arguments::UsageError;
 use crate::output::OutputArguments;
 
 #[derive(Debug, Args)]
@@ -18,6 +20,8 @@ pub(crate) struct Arguments {
 
 impl Arguments {
     pub(crate) fn run(self) -> Result<ExitCode> {
+        validate_zone_count(self.settings.memory_servers, self.settings.get_zone_count())
+            .map_err(|error| UsageError(error.to_string()))?;
         let report = run_chaos(&self.settings)?;
         self.output.print_verdict(&report, &report, report.is_clean())
     }

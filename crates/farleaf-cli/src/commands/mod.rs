@@ -56,6 +56,8 @@ pub(crate) enum Command {
     Add(membership::AddArguments),
     /// Move all data off a memory server, and remove it from the pool
     Drain(membership::DrainArguments),
+    /// Record the --zone of each memory server, and move the two copies of each shard apart
+    ApplyZones(membership::ApplyZonesArguments),
     /// Raise the format level of a pool, once all of its programs run this release
     Upgrade(upgrade::Arguments),
     /// Run a workload, check every answer, and report throughput and latency
@@ -94,6 +96,7 @@ impl Command {
             Self::Restore(arguments) => arguments.run()?,
             Self::Add(arguments) => arguments.run()?,
             Self::Drain(arguments) => arguments.run()?,
+            Self::ApplyZones(arguments) => arguments.run()?,
             Self::Upgrade(arguments) => arguments.run()?,
             Self::Bench(arguments) => return arguments.run(),
             Self::Chaos(arguments) => return arguments.run(),

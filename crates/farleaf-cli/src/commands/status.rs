@@ -1,5 +1,6 @@
 //! `farleaf status`
 
+use std::cmp::Reverse;
 use std::fmt::{self, Display};
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -9,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use farleaf::admin::{self, Status};
+use farleaf::admin::{self, LossEffect, Status};
 
 use crate::arguments::parse_duration;
 use crate::output::{OutputArguments, print_line};
@@ -83,6 +84,7 @@ impl Display for StatusText<'_> {
             )?;
         }
         writeln!(formatter, "redundancy   {}", describe_redundancy(status))?;
+        writeln!(formatter, "survives     {}", describe_tolerance(status))?;
         writeln!(
             formatter,
             "used         {}, counting both copies",
@@ -94,30 +96,116 @@ impl Display for StatusText<'_> {
         if status.is_reconfiguring {
             writeln!(formatter, "changing     {} shards are moving", status.moving_shards)?;
         }
-        if !status.has_reserve {
-            writeln!(
-                formatter,
-                "warning      no room to re-replicate a lost server: add a memory server"
-            )?;
+        for warning in list_warnings(status) {
+            writeln!(formatter, "warning      {warning}")?;
         }
-        let addresses = status.memory_servers.iter().map(|member| &member.address);
-        let width = addresses.chain(&status.evicted_servers).map(String::len).fold(13, usize::max);
-        write!(formatter, "\n{:width$}  state        primaries  backups  used", "memory server")?;
-        for member in &status.memory_servers {
-            write!(
-                formatter,
-                "\n{:width$}  {:11}  {:9}  {:7}  {}",
-                member.address.escape_debug().to_string(),
-                format!("{:?}", member.state).to_lowercase(),
-                member.primary_shards,
-                member.backup_shards,
-                describe_usage(member.used_bytes, member.capacity_bytes),
-            )?;
-        }
-        for address in &status.evicted_servers {
-            write!(formatter, "\n{:width$}  evicted", address.escape_debug().to_string())?;
-        }
-        Ok(())
+        write_zones(formatter, status)?;
+        write_servers(formatter, status)
+    }
+}
+
+fn list_warnings(status: &Status) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if !status.has_reserve {
+        warnings.push(String::from(match status.zones.is_empty() {
+            true => "no room to re-replicate a lost server: add a memory server",
+            false => "no room to re-replicate a lost zone: add memory servers",
+        }));
+    }
+    if status.single_zone_shards > 0 {
+        warnings.push(format!(
+            "{} shards still have both copies in one zone",
+            status.single_zone_shards
+        ));
+    }
+    let mut relabeled = status.memory_servers.iter().filter(|it| it.zone != it.reported_zone);
+    if let Some(member) = relabeled.next() {
+        let option = member
+            .reported_zone
+            .as_ref()
+            .map_or("no --zone".to_owned(), |it| format!("--zone {it}"));
+        warnings.push(format!(
+            "{} runs with {option}, which the pool has not recorded ({} such servers): correct that, or run \
+             `farleaf apply-zones`",
+            member.address.escape_debug(),
+            1 + relabeled.count()
+        ));
+    }
+    warnings
+}
+
+fn write_zones(formatter: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Result {
+    let Some(width) = get_zone_width(status) else { return Ok(()) };
+    writeln!(formatter, "\n{:width$}members  evicted  if lost", "zone")?;
+    status.zones.iter().try_for_each(|zone| {
+        let effect = if zone.memory_servers == 0 { "-" } else { describe_loss(zone.if_lost) };
+        let (member_count, evicted_count) = (zone.memory_servers, zone.evicted_servers.len());
+        writeln!(formatter, "{:width$}{member_count:7}  {evicted_count:7}  {effect}", zone.name)
+    })
+}
+
+/// Returns the width of a column of zones with the space after it, if the pool has zones.
+fn get_zone_width(status: &Status) -> Option<usize> {
+    status.zones.iter().map(|zone| zone.name.len().max("zone".len()) + 2).max()
+}
+
+fn write_servers(formatter: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Result {
+    let addresses = status.memory_servers.iter().map(|member| &member.address);
+    let address_width =
+        addresses.chain(&status.evicted_servers).map(String::len).fold(13, usize::max);
+    let zone_width = get_zone_width(status).unwrap_or(0);
+    let format_server = |address: &str, zone: &str| {
+        format!(
+            "\n{:address_width$}  {zone:zone_width$.zone_width$}",
+            address.escape_debug().to_string()
+        )
+    };
+    write!(
+        formatter,
+        "{}state        primaries  backups  used",
+        format_server("memory server", "zone")
+    )?;
+    for member in &status.memory_servers {
+        write!(
+            formatter,
+            "{}{:11}  {:9}  {:7}  {}",
+            format_server(&member.address, member.zone.as_deref().unwrap_or_default()),
+            format!("{:?}", member.state).to_lowercase(),
+            member.primary_shards,
+            member.backup_shards,
+            describe_usage(member.used_bytes, member.capacity_bytes),
+        )?;
+    }
+    for address in &status.evicted_servers {
+        let zone = status.zones.iter().find(|zone| zone.evicted_servers.contains(address));
+        write!(formatter, "{}evicted", format_server(address, zone.map_or("", |zone| &zone.name)))?;
+    }
+    Ok(())
+}
+
+/// Describes the largest loss that the pool would tolerate, whichever servers it hit.
+fn describe_tolerance(status: &Status) -> String {
+    let worst_zone = status.zones.iter().map(|zone| zone.if_lost).max();
+    match status.memory_servers.iter().min_by_key(|member| Reverse(member.if_lost)) {
+        Some(member) if member.if_lost != LossEffect::Tolerated => format!(
+            "NOT every loss: without {}, {}",
+            member.address.escape_debug(),
+            describe_loss(member.if_lost)
+        ),
+        _ => String::from(match worst_zone {
+            None => "the loss of any one memory server",
+            Some(LossEffect::Tolerated) => "the loss of any one zone",
+            Some(_) => "the loss of any one memory server, but NOT of every zone",
+        }),
+    }
+}
+
+pub(super) fn describe_loss(effect: LossEffect) -> &'static str {
+    match effect {
+        LossEffect::Tolerated => "service continues",
+        LossEffect::WritesBlocked => "some shards take no writes",
+        LossEffect::Stopped => "the pool stops",
+        LossEffect::DataLost => "some shards have no complete copy",
     }
 }
 

@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use farleaf::admin::{AdminError, FormatError};
 use farleaf::{MEMORY_VARIABLE, Options, TOKEN_VARIABLE, admin};
-use farleaf_launcher::{Launcher, MemorySettings, Node, StopMode, list_addresses};
+use farleaf_launcher::{
+    Launcher, MemorySettings, Node, StopMode, list_addresses, validate_zone_count,
+};
 use farleaf_memory::DAMAGED_FILE_NAME;
 
 use crate::arguments::{UsageError, parse_capacity};
@@ -23,9 +25,13 @@ const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
-    /// The number of memory servers. With 4 or more, redundancy returns after a loss
-    #[arg(long, value_name = "N", default_value = "4", value_parser = value_parser!(u16).range(3..))]
-    memory_servers: u16,
+    /// The number of memory servers. With 4 or more, redundancy returns after a loss [default: 4, or
+    /// 2 per zone]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(3..))]
+    memory_servers: Option<u16>,
+    /// Spread the memory servers over this many zones
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(3..=64))]
+    zones: Option<u16>,
     /// The number of RESP servers
     #[arg(long, value_name = "N", default_value = "1")]
     compute_servers: u16,
@@ -44,7 +50,11 @@ pub(crate) struct Arguments {
 
 impl Arguments {
     pub(crate) fn run(self) -> Result<()> {
-        let ports = [self.base_port, self.memory_servers, self.compute_servers].map(u32::from);
+        let server_count = self.memory_servers.or(self.zones.map(|count| 2 * count)).unwrap_or(4);
+        let zone_count = usize::from(self.zones.unwrap_or(0));
+        validate_zone_count(server_count.into(), zone_count)
+            .map_err(|it| UsageError(it.to_string()))?;
+        let ports = [self.base_port, server_count, self.compute_servers].map(u32::from);
         if ports.iter().sum::<u32>() > 1 << 16 {
             return Err(UsageError("--base-port leaves too few ports below 65536".into()).into());
         }
@@ -57,18 +67,16 @@ impl Arguments {
 
         // A pool is tied to its addresses, so it cannot resume on other ports.
         let data_directory = self.data_directory.get_path().filter(|_| self.base_port != 0);
-        let settings = MemorySettings { data_directory, ..MemorySettings::new(self.capacity) };
+        let settings =
+            MemorySettings { data_directory, zone_count, ..MemorySettings::new(self.capacity) };
         // A server that stops gracefully outside a pool removes its image.
         let memory_launcher = launcher.clone().with_stop_mode(StopMode::Terminate);
-        let mut memory_nodes = memory_launcher.start_memory_servers(
-            self.memory_servers.into(),
-            &settings,
-            get_port(0),
-        )?;
+        let mut memory_nodes =
+            memory_launcher.start_memory_servers(server_count.into(), &settings, get_port(0))?;
         let addresses = list_addresses(&memory_nodes);
         let options = Options::new(&addresses).with_token(secret);
         let data_directory = settings.data_directory.as_deref();
-        let damaged_path = (0..self.memory_servers)
+        let damaged_path = (0..server_count)
             .filter_map(|offset| Some(data_directory?.join(get_port(offset)?.to_string())))
             .map(|directory| directory.join(DAMAGED_FILE_NAME))
             .find(|path| path.exists());
@@ -85,7 +93,7 @@ impl Arguments {
             self.compute_servers.into(),
             &addresses,
             &["--threads=1".to_owned()],
-            get_port(self.memory_servers),
+            get_port(server_count),
         )?;
 
         STANDARD_OUTPUT.push_line(describe_cluster(&memory_nodes, &compute_nodes, data_directory));
@@ -126,6 +134,9 @@ fn format_or_resume(options: &Options, damaged_path: Option<PathBuf>) -> Result<
     for address in options.get_memory_servers().iter().filter(|address| !is_in_pool(address)) {
         tracing::warn!("{address} is not in the saved pool. `farleaf add {address}` adds it");
     }
+    if status.memory_servers.iter().any(|member| member.zone != member.reported_zone) {
+        tracing::warn!("the saved pool has other zones. `farleaf apply-zones` changes them");
+    }
     Ok(status.is_stopped)
 }
 
@@ -158,7 +169,8 @@ fn describe_cluster(
     let mut lines = Vec::new();
     for (role, nodes) in [("memory server", memory_nodes), ("RESP server", compute_nodes)] {
         for node in nodes {
-            lines.push(format!("{role:13}  {}  pid {}", node.get_address(), node.get_id()));
+            let zone = node.get_zone().map(|zone| format!("  {zone}")).unwrap_or_default();
+            lines.push(format!("{role:13}  {}  pid {}{zone}", node.get_address(), node.get_id()));
         }
     }
     lines.push("\nConnect from another terminal:".to_owned());

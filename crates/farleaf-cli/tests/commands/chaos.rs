@@ -58,6 +58,16 @@ fn only_the_listed_ranges_vanish_in_a_double_loss() {
 }
 
 #[test]
+fn the_loss_of_a_zone_breaks_no_promise() {
+    for kind in ["zone-kill", "zone-cut"] {
+        let faults = format!("--faults={kind}");
+        let (report, _) =
+            run_chaos(&["--duration=3s", "--zones=4", "--zone-bound=2min", &faults], 0);
+        assert!(report["violations"] == 0 && report["faults"] != 0, "{report}");
+    }
+}
+
+#[test]
 fn lost_writes_are_reported() {
     let (report, _) = run_chaos(&["--duration=5s", "--fault-gap=1min", "--lose-writes"], 1);
     let details = report["violation_details"][0].as_str().unwrap();

@@ -16,3 +16,4 @@ mod sandbox;
 mod support;
 mod survival;
 mod timeouts;
+mod zones;

@@ -74,9 +74,10 @@ impl Configuration {
         }
     }
 
-    /// Returns the member whose eviction has led to this configuration, if it had a replica.
-    pub(crate) fn find_just_evicted(&self) -> Option<&FormerMember> {
-        self.former_members.last().filter(|it| it.epoch == self.epoch && !self.is_recovering())
+    /// Returns the members whose eviction has led to this configuration, apart from those without a replica.
+    pub(crate) fn list_just_evicted(&self) -> &[FormerMember] {
+        let is_earlier = |it: &FormerMember| it.epoch < self.epoch || self.is_recovering();
+        &self.former_members[self.former_members.partition_point(is_earlier)..]
     }
 
     /// Returns the first epoch without the last former backup of `shard`.
@@ -137,13 +138,19 @@ impl Configuration {
         Ok(())
     }
 
-    /// Gives the last former member its replicas back, and frees the extents that its eviction assigned.
-    pub(super) fn reinstate_member(&mut self) {
-        let FormerMember { member, epoch, replicas, .. } =
-            self.former_members.pop().expect("the proposer has found the evicted member");
+    /// Gives the members of the last eviction their replicas back, and frees the extents that it has assigned.
+    pub(super) fn reinstate_members(&mut self) {
+        let epoch =
+            self.former_members.last().expect("the proposer has found an evicted member").epoch;
         for transfer in self.transfers.extract_if(.., |transfer| transfer.epoch == epoch) {
             self.shards[transfer.shard].backup = self.shards[transfer.shard].primary;
         }
+        while let Some(former) = self.former_members.pop_if(|former| former.epoch == epoch) {
+            self.reinstate_member(former);
+        }
+    }
+
+    fn reinstate_member(&mut self, FormerMember { member, replicas, .. }: FormerMember) {
         for FormerReplica { shard, extent, role, transfer_epoch, .. } in replicas {
             let target = Replica { member: self.members.len() as u16, extent };
             match role {

@@ -12,7 +12,7 @@ use crate::placement::Load;
 pub(crate) enum Room {
     /// Two replicas of each shard.
     Backups,
-    /// The same, also after the loss of any one member.
+    /// The same, also after the loss of any one failure domain, which the others can evict.
     Reserve,
 }
 
@@ -53,7 +53,8 @@ impl Configuration {
             Some(member) => Load::new(&next).remove_member(&next.shards, member),
             None => Some(Load::new(&next)),
         };
-        load.is_some_and(|load| room == Room::Backups || load.has_reserve())
+        let has_majorities = next.find_oversized_domain(next.find_draining()).is_none();
+        load.is_some_and(|load| room == Room::Backups || has_majorities && load.has_reserve())
     }
 
     /// Returns the generation at which the nodes of the target of `transfer` start, if that creates a shard again.

@@ -1,3 +1,5 @@
+mod zones;
+
 use std::collections::BTreeSet;
 
 use farleaf_fabric::Incarnation;
@@ -13,6 +15,7 @@ fn describe_server(index: usize, capacity_bytes: u64) -> (String, ServerInfo) {
         capacity_bytes,
         scratch_slot_count: 64,
         scratch_slot_bytes: 4096,
+        zone: None,
     };
     (format!("{index:0MAX_ADDRESS_BYTES$}"), info)
 }
@@ -32,8 +35,8 @@ fn create_admission(index: usize, capacity_bytes: u64, adds_shards: bool) -> Cha
     Change::Admit { address, info, adds_shards }
 }
 
-fn create_eviction(configuration: &Configuration, member: usize) -> Change {
-    Change::Evict { address: configuration.members[member].address.clone() }
+fn create_eviction(member: usize) -> Change {
+    Change::Evict { member_mask: encode_member_mask(&[member]) }
 }
 
 /// Applies `change`, and checks what must hold between any two configurations.
@@ -56,6 +59,12 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
         assert!(assigned.insert(identify(&new, transfer.target)));
         assert_eq!(new.shards[transfer.shard].get_role(transfer.target.get_member_index()), None);
     }
+    assert!(new.count_single_zone_shards() == 0 || new.is_separating_zones);
+    assert!(
+        !new.is_separating_zones
+            || old.is_separating_zones
+            || matches!(change, Change::AssignZones(_))
+    );
     let is_planned = !matches!(change, Change::Evict { .. });
     for (index, (before, after)) in old.shards.iter().zip(&new.shards).enumerate() {
         let moved = old.transfers.iter().find(|it| it.shard == index && is_planned && is_move(it));
@@ -127,7 +136,7 @@ fn the_shard_size_follows_the_capacity() {
 fn a_lost_server_is_replaced_by_all_others_equally() {
     let pool = create_pool(&[64 << 30; 12]);
     assert!(get_imbalance(&pool) <= (2, 1), "{:?}", get_imbalance(&pool));
-    let next = apply_checked(&pool, &create_eviction(&pool, 5)).unwrap();
+    let next = apply_checked(&pool, &create_eviction(5)).unwrap();
     let count_transfers = |member, get_replica: &dyn Fn(&Transfer) -> Replica| {
         next.transfers.iter().filter(|it| get_replica(it).member == member).count() as u64
     };
@@ -146,7 +155,7 @@ fn equal_servers_regain_balance_and_reserve_after_each_restart() {
             let extent_count = pool.members[0].extent_count as usize;
             assert!(pool.shards.len() + 1 >= (server_count - 1) * extent_count / 2);
             for index in server_count..server_count + 30 {
-                let eviction = create_eviction(&pool, random.usize(..server_count));
+                let eviction = create_eviction(random.usize(..server_count));
                 pool = apply_checked(&pool, &eviction).unwrap();
                 assert!(
                     pool.shards.iter().all(Shard::has_backup),
@@ -169,7 +178,7 @@ fn a_server_that_takes_the_missing_backups_gets_its_share_of_primaries() {
     for server_count in [4, 5, 12] {
         let mut pool = create_pool(&vec![64 << 20; server_count]);
         for _ in 0..2 {
-            pool = finish_plan(apply_checked(&pool, &create_eviction(&pool, 0)).unwrap());
+            pool = finish_plan(apply_checked(&pool, &create_eviction(0)).unwrap());
         }
         assert!(!pool.shards.iter().all(Shard::has_backup));
         for index in server_count..server_count + 2 {
@@ -193,7 +202,7 @@ fn random_changes_of_unequal_servers_keep_two_copies() {
         for index in 10..50 {
             let member = random.usize(..pool.members.len());
             let change = match random.u8(..7) {
-                0 => create_eviction(&pool, member),
+                0 => create_eviction(member),
                 1 => Change::Drain { address: pool.members[member].address.clone() },
                 2 => create_admission(index, random.u64(2..40) << 20, random.bool()),
                 3 => {
@@ -237,7 +246,7 @@ fn the_largest_configurations_fit_their_slot() {
     for capacities in [vec![1 << 40; 3], vec![128 << 30; MAX_MEMBERS - 1]] {
         let mut pool = create_pool(&capacities);
         pool.epoch = Epoch(1 << 30);
-        pool = apply_checked(&pool, &create_eviction(&pool, 0)).unwrap();
+        pool = apply_checked(&pool, &create_eviction(0)).unwrap();
         assert!(
             pool.shards.len() > 4000 && pool.shards.len() << pool.geometry.shard_shift < 1 << 32
         );
@@ -247,8 +256,8 @@ fn the_largest_configurations_fit_their_slot() {
 /// Returns a pool of four that has evicted two members in turn, so that shards have no backup.
 fn evict_two_members() -> Configuration {
     let pool = create_pool(&[64 << 20; 4]);
-    let pool = pool.apply(&create_eviction(&pool, 0)).unwrap();
-    pool.apply(&create_eviction(&pool, 0)).unwrap()
+    let pool = pool.apply(&create_eviction(0)).unwrap();
+    pool.apply(&create_eviction(0)).unwrap()
 }
 
 #[test]
@@ -279,7 +288,7 @@ fn a_readmission_forgets_the_earlier_replicas_of_its_shards_only_if_its_own_are_
 fn backups_go_first_to_the_shards_without_a_copy_on_a_former_member() {
     let mut pool = create_pool(&[64 << 20; 5]);
     for _ in 0..2 {
-        pool = apply_checked(&pool, &create_eviction(&pool, 0)).unwrap();
+        pool = apply_checked(&pool, &create_eviction(0)).unwrap();
     }
     for index in [5, 6] {
         pool = apply_checked(&pool, &create_admission(index, 8 << 20, false)).unwrap();
@@ -292,7 +301,7 @@ fn backups_go_first_to_the_shards_without_a_copy_on_a_former_member() {
     let expected = list_shards(&pool, 4);
     assert!(!expected.is_empty() && !pool.shards.iter().all(Shard::has_backup));
     for member in [4, 3] {
-        pool = apply_checked(&pool, &create_eviction(&pool, member)).unwrap();
+        pool = apply_checked(&pool, &create_eviction(member)).unwrap();
     }
     let (address, info) = (describe_server(6, 0).0, describe_server(7, 8 << 20).1);
     pool = apply_checked(&pool, &Change::Admit { address, info, adds_shards: false }).unwrap();
@@ -315,7 +324,7 @@ fn the_numbers_of_members_and_of_evicted_addresses_are_limited() {
     assert_eq!(pool.apply(&admission), Err(ChangeError::TooManyMembers));
     pool.shards.clear();
     for _ in 0..=MAX_EVICTED_ADDRESSES {
-        pool = pool.apply(&create_eviction(&pool, 0)).unwrap();
+        pool = pool.apply(&create_eviction(0)).unwrap();
     }
     let expected = (1..=MAX_EVICTED_ADDRESSES).map(|index| describe_server(index, 0).0);
     assert!(pool.list_evicted_addresses().cloned().eq(expected));

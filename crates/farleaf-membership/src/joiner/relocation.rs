@@ -26,9 +26,8 @@ impl AgreedAddresses {
         let configuration = &lease.configuration;
         let addresses = configuration.list_assigned_addresses();
         // By index into `addresses`.
-        let mut found: Vec<_> = (addresses.iter())
-            .map(|address| lease.links.iter().position(|link| link.get_address() == address))
-            .collect();
+        let mut found: Vec<_> =
+            (addresses.iter()).map(|address| lease.find_link(address)).collect();
         if (0..lease.links.len()).any(|member| !found.contains(&Some(member))) {
             // The link of that member has an address that only this process knows.
             let unknown = addresses.iter().zip(&found).filter(|it| it.1.is_none());

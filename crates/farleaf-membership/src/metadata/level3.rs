@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
-use farleaf_fabric::{Epoch, FormatLevel};
+use farleaf_fabric::control::ServerInfo;
+use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
 use farleaf_layout::ChecksumKey;
 use farleaf_layout::Geometry;
 use serde::Deserialize;
 
-use crate::change::Change;
+use crate::change::{Change, encode_member_mask};
 use crate::configuration::{
-    Configuration, EvictedServer, FormerMember, LossRecord, Member, RecoveryState, Shard, Transfer,
+    Configuration, EvictedServer, FormerMember, FormerReplica, LossRecord, Member, RecoveryState,
+    Shard, Transfer,
 };
 
 #[derive(Deserialize)]
@@ -21,7 +23,7 @@ struct StoredConfiguration {
     pool_id: u64,
     checksum_key: ChecksumKey,
     geometry: Geometry,
-    members: Vec<Member>,
+    members: Vec<StoredMember>,
     shards: Vec<Shard>,
     loss_record: Option<LossRecord>,
     salvage_epoch: Epoch,
@@ -30,11 +32,86 @@ struct StoredConfiguration {
     scratch_slot_bytes: u32,
     transfers: Vec<Transfer>,
     staged_shards: Vec<Shard>,
-    evicted_servers: Vec<EvictedServer>,
+    evicted_servers: Vec<StoredEvictedServer>,
     newer_server: Option<String>,
-    former_members: Vec<FormerMember>,
+    former_members: Vec<StoredFormerMember>,
     is_rebalancing: bool,
     is_growing: bool,
+}
+
+#[derive(Deserialize)]
+struct StoredMember(String, Incarnation, u32, bool, u32, u8);
+
+impl From<StoredMember> for Member {
+    fn from(stored: StoredMember) -> Self {
+        let StoredMember(
+            address,
+            incarnation,
+            extent_count,
+            is_draining,
+            clean_extent_start,
+            start_slot,
+        ) = stored;
+        Self {
+            address,
+            incarnation,
+            extent_count,
+            is_draining,
+            clean_extent_start,
+            start_slot,
+            zone: None,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct StoredEvictedServer(String, Incarnation, Epoch, bool, bool);
+
+impl From<StoredEvictedServer> for EvictedServer {
+    fn from(stored: StoredEvictedServer) -> Self {
+        let StoredEvictedServer(address, incarnation, epoch, is_discarded, adds_shards) = stored;
+        Self { address, incarnation, epoch, is_discarded, adds_shards, zone: None }
+    }
+}
+
+#[derive(Deserialize)]
+struct StoredFormerMember(StoredMember, Epoch, bool, Vec<FormerReplica>);
+
+impl From<StoredFormerMember> for FormerMember {
+    fn from(StoredFormerMember(member, epoch, is_abandoned, replicas): StoredFormerMember) -> Self {
+        Self { member: member.into(), epoch, is_abandoned, replicas }
+    }
+}
+
+#[derive(Deserialize)]
+struct StoredServerInfo(Incarnation, Epoch, u64, u32, u32);
+
+impl From<StoredServerInfo> for ServerInfo {
+    fn from(stored: StoredServerInfo) -> Self {
+        let StoredServerInfo(
+            incarnation,
+            epoch,
+            capacity_bytes,
+            scratch_slot_count,
+            scratch_slot_bytes,
+        ) = stored;
+        Self {
+            incarnation,
+            epoch,
+            capacity_bytes,
+            scratch_slot_count,
+            scratch_slot_bytes,
+            zone: None,
+        }
+    }
+}
+
+/// The first variants of a change. The others have the encoding of [`Change`].
+#[derive(Deserialize)]
+enum StoredChange {
+    Evict { address: String },
+    Reinstate,
+    Admit { address: String, info: StoredServerInfo, adds_shards: bool },
 }
 
 pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
@@ -46,7 +123,7 @@ pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
         pool_id: stored.pool_id,
         checksum_key: stored.checksum_key,
         geometry: stored.geometry,
-        members: stored.members,
+        members: stored.members.into_iter().map(Into::into).collect(),
         shards: stored.shards,
         loss_record: stored.loss_record,
         salvage_epoch: stored.salvage_epoch,
@@ -55,19 +132,30 @@ pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
         scratch_slot_bytes: stored.scratch_slot_bytes,
         transfers: stored.transfers,
         staged_shards: stored.staged_shards,
-        evicted_servers: stored.evicted_servers,
+        evicted_servers: stored.evicted_servers.into_iter().map(Into::into).collect(),
         newer_server: stored.newer_server,
-        former_members: stored.former_members,
+        former_members: stored.former_members.into_iter().map(Into::into).collect(),
         is_rebalancing: stored.is_rebalancing,
         is_growing: stored.is_growing,
         seal: None,
         peak_shard_count: 0,
+        is_separating_zones: false,
         restore: Default::default(),
     })
 }
 
-pub(super) fn decode_change(body: &[u8]) -> Option<Change> {
-    postcard::from_bytes(body).ok()
+/// Decodes a change that was proposed in the epoch of `configuration`.
+pub(super) fn decode_change(body: &[u8], configuration: &Configuration) -> Option<Change> {
+    match postcard::from_bytes(body) {
+        Ok(StoredChange::Evict { address }) => {
+            let member = configuration.find_address(&address)?;
+            Some(Change::Evict { member_mask: encode_member_mask(&[member]) })
+        }
+        Ok(StoredChange::Admit { address, info, adds_shards }) => {
+            Some(Change::Admit { address, info: info.into(), adds_shards })
+        }
+        Ok(StoredChange::Reinstate) | Err(_) => postcard::from_bytes(body).ok(),
+    }
 }
 
 #[cfg(test)]
@@ -128,9 +216,13 @@ mod tests {
 
     #[test]
     fn decodes_every_change_of_0_5_0() {
+        let configuration = decode_configuration(&parse_hex(CONFIGURATION)).unwrap();
+        let decode = |text| decode_change(&parse_hex(text), &configuration).unwrap();
         for (name, text) in CHANGES {
-            let change = format!("{:?}", decode_change(&parse_hex(text)).unwrap());
-            assert_eq!(change.split(' ').next(), Some(name));
+            assert_eq!(format!("{:?}", decode(text)).split(' ').next(), Some(name));
         }
+        assert_eq!(decode(CHANGES[0].1), Change::Evict { member_mask: 0b10 });
+        let Change::Admit { info, adds_shards, .. } = decode(CHANGES[2].1) else { unreachable!() };
+        assert_eq!((info.scratch_slot_bytes, info.zone, adds_shards), (4096, None, true));
     }
 }

@@ -17,18 +17,6 @@ use crate::error::JoinError;
 /// The tag, then the level that has introduced the encoding and the body length, then the checksum of the body.
 const HEADER_BYTES: usize = 3 * WORD_BYTES;
 
-/// The body of a record.
-pub(crate) trait Body: Serialize + DeserializeOwned {
-    /// Decodes what Farleaf 0.5.0 has stored.
-    fn decode_level3(body: &[u8]) -> Option<Self>;
-}
-
-impl Body for Configuration {
-    fn decode_level3(body: &[u8]) -> Option<Self> {
-        level3::decode_configuration(body)
-    }
-}
-
 /// The value of a ballot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal {
@@ -43,12 +31,6 @@ impl Proposal {
     pub(crate) fn can_store(change: &Change) -> bool {
         let proposal = Self { change: change.clone(), result_checksum: Some(u64::MAX) };
         RecordSlot::for_proposal(Epoch(0), 0).can_store(&proposal)
-    }
-}
-
-impl Body for Proposal {
-    fn decode_level3(body: &[u8]) -> Option<Self> {
-        Some(Self { change: level3::decode_change(body)?, result_checksum: None })
     }
 }
 
@@ -74,12 +56,12 @@ impl RecordSlot {
     }
 
     /// Returns whether [`RecordSlot::encode`] accepts `value`.
-    pub(crate) fn can_store(self, value: &impl Body) -> bool {
+    pub(crate) fn can_store(self, value: &impl Serialize) -> bool {
         let body = postcard::to_stdvec(value).expect("a Vec accepts every write");
         HEADER_BYTES + body.len() <= self.capacity_bytes
     }
 
-    pub(crate) fn encode(self, value: &impl Body) -> Record {
+    pub(crate) fn encode(self, value: &impl Serialize) -> Record {
         let body = postcard::to_stdvec(value).expect("a Vec accepts every write");
         self.create_record(FormatLevel::LEVEL_4, body)
     }
@@ -93,30 +75,51 @@ impl RecordSlot {
         Record { address: self.address, header, body, checksum }
     }
 
-    /// Returns the record, or `None` if the slot holds another tag or a damaged record.
-    pub(crate) async fn read<T: Body>(self, link: &Link) -> Result<Option<T>, JoinError> {
+    /// Returns the configuration of `epoch`, or `None` if its slot holds another or a damaged record.
+    pub(crate) async fn read_configuration(
+        link: &Link,
+        epoch: Epoch,
+    ) -> Result<Option<Configuration>, JoinError> {
+        Self::for_configuration(epoch).read(link, level3::decode_configuration).await
+    }
+
+    /// As [`RecordSlot::read_configuration`], for the proposal of `ballot` in the epoch of `configuration`.
+    pub(crate) async fn read_proposal(
+        link: &Link,
+        configuration: &Configuration,
+        ballot: u32,
+    ) -> Result<Option<Proposal>, JoinError> {
+        let decode_level3 = |body: &[u8]| {
+            let change = level3::decode_change(body, configuration)?;
+            Some(Proposal { change, result_checksum: None })
+        };
+        Self::for_proposal(configuration.epoch, ballot).read(link, decode_level3).await
+    }
+
+    async fn read<T: DeserializeOwned>(
+        self,
+        link: &Link,
+        decode_level3: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Option<T>, JoinError> {
         let header = wait_for_verb(link, link.read(self.address, HEADER_BYTES)).await?;
         let (version, length) = (header.get_word(1) as u32, (header.get_word(1) >> 32) as usize);
         if header.get_word(0) != self.tag || version == 0 {
             return Ok(None);
         }
-        let decode = match FormatLevel(version) {
-            FormatLevel::LEVEL_3 => T::decode_level3,
-            FormatLevel::LEVEL_4 => |body: &[u8]| postcard::from_bytes(body).ok(),
-            _ => {
-                return Err(JoinError::FormatVersion {
-                    address: link.get_address().into(),
-                    version,
-                });
-            }
-        };
+        let encoding = FormatLevel(version);
+        if !(FormatLevel::LEVEL_3..=FormatLevel::LEVEL_4).contains(&encoding) {
+            return Err(JoinError::FormatVersion { address: link.get_address().into(), version });
+        }
         if length > self.capacity_bytes - HEADER_BYTES || !length.is_multiple_of(WORD_BYTES) {
             return Ok(None);
         }
         let body_address = self.address.add_offset(HEADER_BYTES as u64);
         let body = wait_for_verb(link, link.read(body_address, length)).await?;
-        let is_intact = xxh3_64_with_seed(&body, self.tag) == header.get_word(2);
-        Ok(is_intact.then(|| decode(&body)).flatten())
+        Ok(match encoding {
+            _ if xxh3_64_with_seed(&body, self.tag) != header.get_word(2) => None,
+            FormatLevel::LEVEL_3 => decode_level3(&body),
+            _ => postcard::from_bytes(&body).ok(),
+        })
     }
 }
 

@@ -22,6 +22,7 @@ use crate::support::*;
 
 const OPTIONS: MemoryOptions = MemoryOptions {
     max_level: farleaf_fabric::FormatLevel::LATEST,
+    zone: None,
     capacity_bytes: 16 * PAGE_BYTES as u64 + 64,
     scratch_slot_count: 4,
     scratch_slot_bytes: 128 << 10,

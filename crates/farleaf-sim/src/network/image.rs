@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::RequestHeader;
-use farleaf_fabric::{Incarnation, SeededBug};
+use farleaf_fabric::{Incarnation, SeededBug, Zone};
 use farleaf_memory::{Checkpoint, Connection, Memory, MemoryOptions, PAGE_BYTES, Replay};
 
 use super::clock::Clock;
@@ -129,7 +129,9 @@ impl Network {
 
     fn replace_memory(&mut self, server: ServerId, options: MemoryOptions) -> Arc<Memory> {
         self.kill_server(server);
-        let memory = Memory::new(options, Incarnation(self.random.u64(1..)));
+        let zone = Zone::for_local_server(server.0, self.options.zone_count);
+        let memory =
+            Memory::new(MemoryOptions { zone, ..options }, Incarnation(self.random.u64(1..)));
         let memory = memory.expect("the regions of a server can be mapped");
         self.servers[server.0].memory.insert(memory).clone()
     }

@@ -21,3 +21,4 @@ mod restarts;
 mod rolling_restart;
 mod slowness;
 mod upgrades;
+mod zones;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, ClusterOptions};
+use farleaf_sim::{Cluster, ClusterOptions, ServerId};
 use farleaf_tree::Error;
 
 /// Restarts each of three servers, and writes once while it is down. The next one stops after `interval`, or
@@ -49,4 +50,30 @@ fn a_rolling_restart_that_ignores_readiness_fails_no_write() {
         errors.is_empty(),
         "known issue: a rolling restart that ignores readiness fails writes"
     );
+}
+
+/// Restarts 12 servers in turn, each once the previous one is ready. Returns the most primaries that a member has
+/// had at those times, as a percentage of an even share.
+fn measure_primary_skew(seeded_bug: Option<SeededBug>) -> u64 {
+    let mut options = ClusterOptions { server_count: 12, ..ClusterOptions::default() };
+    (options.network.memory.capacity_bytes, options.network.seeded_bug) = (32 << 20, seeded_bug);
+    let mut cluster = Cluster::new(1, options);
+    cluster.connect_worker();
+    let restart_server = |server| {
+        let image = cluster.network.stop_server(server);
+        cluster.run_for(Duration::from_millis(300));
+        cluster.network.resume_server(server, image.as_ref());
+        cluster.wait_until(|it| it.network.get_memory(server).unwrap().is_ready());
+        let status = cluster.get_status().unwrap();
+        let counts = status.memory_servers.iter().map(|member| member.primary_shards);
+        counts.max().unwrap() * 12 * 100 / status.shards
+    };
+    (0..12).map(ServerId).map(restart_server).max().unwrap()
+}
+
+#[test]
+fn a_rolling_restart_that_waits_for_readiness_keeps_the_primaries_spread() {
+    let skew_percent = measure_primary_skew(None);
+    assert!(skew_percent <= 150, "{skew_percent}");
+    assert!(measure_primary_skew(Some(SeededBug("ready-without-primaries"))) > 150);
 }

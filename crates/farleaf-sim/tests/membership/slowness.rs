@@ -132,7 +132,8 @@ fn a_very_slow_server_restores_the_redundancy_if_no_other_has_room() {
 fn an_addition_does_not_admit_a_very_slow_server_twice() {
     let mut pool = create_pool(4, None);
     let server = pool.network.add_server();
-    pool.network.set_slowdown(server, Slowdown { time_factor: 32, ..Slowdown::default() });
+    // Up to a factor of 36, it depends on the seed whether the server is evicted at all.
+    pool.network.set_slowdown(server, Slowdown { time_factor: 48, ..Slowdown::default() });
     let (addresses, address) = (pool.get_addresses(), server.get_address());
     let error = AdminError::Invalid(ChangeError::TooSlow { address: address.clone() });
     let result = pool.network.run_task(async move |it| add_server(&it, &addresses, &address).await);

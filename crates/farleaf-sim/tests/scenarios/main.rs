@@ -70,3 +70,4 @@ mod support;
 mod takeover;
 mod unequal_workers;
 mod unposted_chains;
+mod zones;

@@ -123,7 +123,9 @@ pub enum Cause {
     HolderFailed,
     #[error("the pool is full")]
     PoolFull,
-    #[error("the write needs a shard that has no backup until a memory server returns or is added")]
+    #[error(
+        "the operation needs a shard that has no backup until a memory server returns or is added"
+    )]
     NoBackup,
     #[error(
         "the operation timed out while shards have no backup, and take no writes until a memory \

@@ -29,8 +29,8 @@ use std::{io, panic, thread};
 use farleaf_fabric::Fabric;
 use farleaf_membership::JoinError;
 pub use farleaf_membership::{
-    AdminError as MembershipError, ChangeError, FormatError, MemberState, MemberStatus,
-    RecoveryError, RecoveryRisk, Status,
+    AdminError as MembershipError, ChangeError, FormatError, LossEffect, MemberState, MemberStatus,
+    RecoveryError, RecoveryRisk, Status, ZoneStatus,
 };
 use farleaf_tree::{CheckOptions, PoolHistory};
 pub use farleaf_tree::{CheckReport, Problem, ProblemKind, RecoveryOptions, RecoveryReport};
@@ -215,6 +215,12 @@ pub fn add_server(options: &Options, address: &str) -> Result<(), AdminError> {
 /// and cannot be undone.
 pub fn upgrade_pool(options: &Options) -> Result<u32, AdminError> {
     run_on_fabric(options, farleaf_membership::upgrade_pool).map(|level| level.0)
+}
+
+/// Records the zone with which each memory server runs, and returns when the two copies of each shard are in
+/// different zones. The pool may be in use. It gives up as many empty shards as leave a reserve for a lost zone.
+pub fn apply_zones(options: &Options) -> Result<(), AdminError> {
+    run_on_fabric(options, farleaf_membership::apply_zones)
 }
 
 /// Moves all data off the member at `address` and removes it from the pool, without lowering the copy

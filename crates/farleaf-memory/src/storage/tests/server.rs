@@ -23,6 +23,7 @@ use crate::words::load_words;
 /// The sizes of `tests/memory/image-2`.
 pub(super) const OPTIONS: MemoryOptions = MemoryOptions {
     max_level: farleaf_fabric::FormatLevel::LATEST,
+    zone: None,
     capacity_bytes: 4 << 20,
     scratch_slot_count: 4,
     scratch_slot_bytes: 10_000,
