@@ -54,8 +54,13 @@ impl Run {
     }
 
     /// Takes a snapshot of one disk under load, and resumes from it a little later. All workers crash then, and
-    /// the other servers may lose power too.
+    /// the other servers may lose power too. Shards may be moving meanwhile.
     fn lose_log_suffix(&mut self) {
+        let command = (self.random.u8(..4) == 0).then(|| start_addition(&mut self.cluster));
+        if command.is_some() {
+            self.load.budget = 60;
+            self.run_steps(400.0);
+        }
         self.load.budget = 60;
         self.run_steps(40.0);
         let servers = self.cluster.get_servers();
@@ -64,8 +69,8 @@ impl Run {
         let max_step_count = [1.0, 3.0, 10.0][self.random.usize(..3)];
         self.run_steps(max_step_count);
         let has_power_loss = self.random.bool();
-        for worker in self.cluster.get_workers() {
-            self.cluster.kill_host(worker, Crash::Machine);
+        for host in self.cluster.get_workers().into_iter().chain(command) {
+            self.cluster.kill_host(host, Crash::Machine);
         }
         for server in servers.into_iter().filter(|&it| has_power_loss && it != victim) {
             cycle_power(&mut self.cluster, server);
@@ -92,6 +97,16 @@ impl Run {
         }
         self.load.run_requests(&mut self.cluster, 20);
     }
+}
+
+/// Returns the host of a command that adds a new server.
+fn start_addition(cluster: &mut Cluster) -> HostId {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let address = cluster.network.add_server().get_address();
+    cluster
+        .network
+        .spawn_task(async move |fabric| add_server(&fabric, &addresses, &address).await)
+        .0
 }
 
 /// Returns the cluster after it has passed all checks.
@@ -237,10 +252,7 @@ fn move_shards_with_interrupted_commits(seeded_bug: Option<SeededBug>) {
     cluster.wait_until(|it| count_commit_verbs(it) > verb_count);
     cluster.run_for(SYNC_TIME / 2);
     cluster.kill_host(writer, Crash::Process);
-    let (addresses, new) =
-        (cluster.engine_options.memory_servers.clone(), cluster.network.add_server());
-    let add = async move |fabric| add_server(&fabric, &addresses, &new.get_address()).await;
-    let (command, _) = cluster.network.spawn_task(add);
+    let command = start_addition(&mut cluster);
     cluster.wait_until(|it| it.network.get_event_count("shard_precopied") >= 6);
     cluster.kill_host(command, Crash::Process);
     servers.into_iter().for_each(|server| cycle_power(&mut cluster, server));
