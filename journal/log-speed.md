@@ -1,0 +1,58 @@
+# The speed of the redo log
+
+## Problem
+
+With `--durable`, 12 memory servers on one disk had an insert p99 of 116 to 1,540 ms at 5M ops/s. The aim is 80% of the rate without the log, at a p99 of 25 ms.
+
+## The disk is not the limit
+
+These are writes with `O_DIRECT` and `O_DSYNC` from a C program, on the virtual disk of an idle machine with 32 cores.
+
+| Writers and size | Syncs per second | MB/s | p50/p99 in ms |
+| --- | --- | --- | --- |
+| 1 of 16 KiB | 5,700 | 91 | 0.17/0.28 |
+| 12 of 4 KiB | 25,000 | 100 | 0.46/0.92 |
+| 12 of 64 KiB | 18,000 | 1,150 | 0.64/1.3 |
+| 12 of 256 KiB | 7,700 | 1,980 | 1.5/2.8 |
+| 12 of 64 KiB, beside 300 MB/s in writes of 512 KiB | 12,400 | 790 | 0.82/2.4 |
+
+At 5M ops/s the logs wrote about 290 MB/s and the checkpoints 120, so the disk would carry over 13M. The first lap of a ring writes up to twice as much, since it also writes zeros ahead.
+
+## The cores of the memory servers are
+
+Each row is one run of 5 s, with only the first change below. The host had other tenants during the rows with 26 compute servers, so even the first of them was slow.
+
+| Compute servers | Log | Completed of 5M | Insert p50/p99 in ms |
+| --- | --- | --- | --- |
+| 26, pinned, which leaves 6 cores | None | 5.0M | 10/122 |
+| | On tmpfs | 5.0M | 20/47 |
+| | On the disk | 2.7M | Overload |
+| 20, pinned, which leaves 12 cores | On the disk | 5.0M | 11/47 |
+| 16, not pinned | None | 5.0M | 5.6/10 |
+| | On the disk | 5.0M | 19/48 |
+
+The log writers take 1 to 1.4 cores, at about 80 µs per block in a virtual machine, and the checkpoints 0.2. A provisional reply also costs a notice. Six cores were already full without those.
+Each writer then waited about 0.3 ms per block for its core, and a turn of an event loop, after which it sent its notices, outlasted a sync.
+
+The protocol multiplies such a delay. In the simulator, each millisecond of a sync added 9 ms to the median insert. A step waits for the block in flight and then for its own, and a delegated insert has
+five such steps: the poll of its holder, the previous commit of its leaf, the backup, the primary and the poll for its answer. A split adds one. From about 3 ms per sync the workers reach their limit on running writes, and the rate falls.
+
+## Changes
+
+| Change | Gain by itself |
+| --- | --- |
+| A record has only the words that a `WRITE` changes | 250 instead of 340 MB/s at 2.75M ops/s in overload. It changed no latency, since the bytes are not the limit. |
+| A holder reads its requests, and stores their offsets, without waiting for the log | In the simulator at 7M ops/s, the insert p50/p99 fell from 16/27 to 14/23 ms with syncs of 1 ms, and from 41/94 to 31/65 ms with 3 ms. Without a log it is 7/11 ms. |
+| An event loop sends notices between two connections, and not once per turn | Not measured by itself |
+
+The simulated runs are `farleaf-sim --workload parcel-mix --rate 7M --entries 2M --ramp --warmup 150ms --duration 200ms --processor-time 100 --sync-time 1ms`.
+
+| Not kept | Result |
+| --- | --- |
+| At least 1 or 2 ms between two blocks | The wrong guess was that small blocks waste the disk and the cores. A block per millisecond saved a tenth of the writers' time. The insert p99 fell from 47 to 28 ms in one layout and rose from 48 to 426 ms in another, and the overload remained. |
+| Use an answer as soon as its own bytes are durable | Not built. Under load nearly every poll has an answer that is not, and would wait as it does now. |
+| Write the primary before the backup is durable | Not built. A reader could see a write that a power loss and the loss of one disk then erase. |
+
+## What is left
+
+The new nodes of a split could be written during the previous commit of its tail. That step took 4.5 ms at syncs of 1 ms, and a hot tail splits in most commits.
