@@ -349,7 +349,11 @@ impl Transfers {
                 GROUP_INTERVAL / PRECOPY_COUNT as u32 * live_count.min(PRECOPY_COUNT) as u32
             }
             // All workers share the copies, so that none falls behind with the hot ranges that it holds.
-            _ => self.get_pool_interval() * live_count.min(locked_count + unlocked.len()) as u32,
+            // The last transfers get no more than the rate of one member each.
+            _ => {
+                let share_count = self.lease.links.len().max(locked_count + unlocked.len());
+                self.get_pool_interval() * live_count.min(share_count) as u32
+            }
         };
         self.run_transfer(index, lock_word, interval).await
     }
