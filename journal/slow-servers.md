@@ -72,6 +72,23 @@ It was back after about 6 s. What failed on the way:
 - **Merging the empty rest of a relocated leaf at once.** The merge sometimes took the new leaf back.
 - **Letting a new verdict replace an old one.** The relieved member looked prompt, so the next weakest took its place, and the load came back.
 
+## Whether each part is needed
+
+On [200 machines](cluster-flow-control.md), 25.6 million reads of a backup were repeated and 12.9 million were served, with no injected fault. So each part was switched off alone, with 16 simulated workers,
+12 servers and 300,000 operations per second. Each cell has the p99 of inserts and of lookups in ms, from 10 s after the fault, and is one seed.
+
+| Variant | 100 ms of delay on one server | A quarter of 40 MB/s on one server | A third of the servers stall (`--network noisy`) | Bytes per operation there |
+| --- | --- | --- | --- | --- |
+| All parts | 41, 12 | 49, 14 | 190, 97 | 601 |
+| No reads of backups | 41, **178** | 45, 14 | 201, 96 | 545 |
+| No relocation of tails | **590, 201** | 46, 15 | 203, 99 | 616 |
+| No avoidance at all | **614, 199** | **369, 121** | 203, 97 | 555 |
+| All parts, and a dirty group is remembered | 45, 12 | Not run | 162, 84 | 527 |
+
+**We expected to delete all three, and each is needed for one slow server.** Under stalls they gained nothing and cost 8% of the bytes, because the workers avoid different servers, so the tails stay where a
+reader avoids them. A worker now reads a group from its primary for 250 ms after a repetition. That cut the repetitions there from 75,900 to 2,000, beside 42,000 served reads. The last row also has
+the [changes of the handoffs](hot-range-ownership.md).
+
 ## A witness and a forced recovery
 
 A witness proves the epoch only if the pool never drops both copies of a shard, and `recover --force` does. In the simulator the recovery finished 70 ms

@@ -76,6 +76,11 @@ impl Verdicts {
         verdicts.insert(incarnation, Verdict { cause, recorded_at: now, duration });
     }
 
+    /// Lets the verdict on the member with `incarnation`, if there is one, start again at `now`.
+    pub(super) fn renew_verdict(&self, incarnation: Incarnation, now: Timestamp) {
+        self.0.borrow_mut().entry(incarnation).and_modify(|verdict| verdict.recorded_at = now);
+    }
+
     /// Returns why the member with `incarnation` is avoided at `now`, if it is.
     pub(super) fn get_cause(&self, incarnation: Incarnation, now: Timestamp) -> Option<Cause> {
         self.0.borrow().get(&incarnation).filter(|it| it.is_current(now)).map(|it| it.cause)

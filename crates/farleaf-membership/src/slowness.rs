@@ -249,6 +249,10 @@ pub(super) async fn watch_for_slow_members(
             partial.report_slow_member(slow).await?;
         }
         if !is_measurable() {
+            // The copies of a large pool outlast a verdict, and no sample could restore it.
+            for member in avoided.iter().map(|&member| members[member].incarnation) {
+                verdicts.renew_verdict(member, fabric.get_time());
+            }
             wait_for_tick_within(fabric, lease.id, SAMPLE_INTERVAL).await;
             continue;
         }

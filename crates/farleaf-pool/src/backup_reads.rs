@@ -7,13 +7,14 @@
 //! - A reader swaps a new token into a word that has none. It then reads the lock words of the group, and marks
 //!   the token as clean if all are free. A writer that locks a node after that read zeroes the token.
 //! - A read of the backup counts if the word has the same clean token before and after it. Otherwise it is
-//!   repeated on the primary.
+//!   repeated on the primary, and so are the next reads of that group, without a try of the backup.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, Epoch, Purpose, SeededBug, Ticket};
@@ -28,13 +29,14 @@ const CLEAN_BIT: u64 = 1;
 /// writes, they would cost the primary more than the reads that they save.
 const QUIET_ROUND_TRIPS: u32 = 32;
 /// One in this many readers that find a token without its mark continues the work of its writer.
-const RETRY_DIVISOR: usize = 16;
-/// The number of groups that one worker checks at a time.
-const MAX_CHECK_COUNT: usize = 256;
+const RETRY_DIVISOR: usize = 4;
+/// A group that is not clean is read from its primary for this long.
+const DIRTY_TIME: Duration = Duration::from_millis(250);
+const MAX_DIRTY_COUNT: usize = 1024;
 
-/// The tables of the groups that this session is checking.
+/// The tables of the groups that this session has just found not to be clean.
 #[derive(Default)]
-pub(crate) struct GroupChecks(RefCell<BTreeSet<NodeId>>);
+pub(crate) struct DirtyGroups(RefCell<BTreeSet<NodeId>>);
 
 /// What a read of the backup needs beside its bytes.
 pub(crate) struct BackupRead {
@@ -78,7 +80,7 @@ impl BackupRead {
             return None;
         }
         fabric.count_event("backup_read_repeated");
-        session.start_group_check(self.node.get_table(), after);
+        session.record_dirty_group(self.node.get_table(), after);
         let _purpose = Purpose::Misdirected.enter();
         Some(session.read_from_primary(self.node, self.offset, self.length))
     }
@@ -90,17 +92,21 @@ impl Session {
         self.lease.configuration.geometry.locate_clean_word(extent, node)
     }
 
-    /// Posts a read of the backup of `node`, unless that is avoided too.
+    /// Returns whether `node`, whose primary is avoided, should be read from its backup.
+    pub(crate) fn prefers_backup(&self, node: NodeId) -> bool {
+        self.has_node(node)
+            && !self.avoidance.is_member_avoided(self.get_backup_index(node))
+            && !self.dirty_groups.0.borrow().contains(&node.get_table())
+    }
+
+    /// Posts a read of the backup of `node`, if [`Session::prefers_backup`] holds.
     pub(crate) fn read_from_backup(
         &self,
         node: NodeId,
         offset: usize,
         length: usize,
     ) -> Option<PendingRead> {
-        let backup = self.has_node(node).then(|| self.get_shard(node).backup)?;
-        if self.avoidance.is_member_avoided(backup.member.into()) {
-            return None;
-        }
+        let backup = self.prefers_backup(node).then(|| self.get_shard(node).backup)?;
         let (session, link) = (self.own_reference.upgrade()?, self.get_link(backup));
         let read_word = || link.read(self.locate_clean_word(node), WORD_BYTES);
         let before = read_word();
@@ -123,28 +129,29 @@ impl Session {
         }
     }
 
-    /// Starts to check the group of `table`, whose clean word was just `word`.
-    fn start_group_check(self: &Rc<Self>, table: NodeId, word: u64) {
-        let has_token = is_token_of(word, self.lease.configuration.epoch);
-        let is_due =
-            !has_token || (word & CLEAN_BIT == 0 && self.fabric.choose_index(RETRY_DIVISOR) == 0);
-        let mut tables = self.group_checks.0.borrow_mut();
-        // A group that is not writable may be missing on the backup.
-        if is_due
-            && self.is_writable(table)
-            && tables.len() < MAX_CHECK_COUNT
-            && tables.insert(table)
-        {
-            let session = self.clone();
-            self.spawner.spawn(Purpose::Hint.instrument(async move {
-                session.check_group(table, word).await;
-                session.group_checks.0.borrow_mut().remove(&table);
-            }));
+    /// Reads the group of `table`, whose clean word was just `word`, from its primary for a while, and may check it.
+    fn record_dirty_group(self: &Rc<Self>, table: NodeId, word: u64) {
+        let mut tables = self.dirty_groups.0.borrow_mut();
+        if tables.len() >= MAX_DIRTY_COUNT || !tables.insert(table) {
+            return;
         }
+        let has_token = is_token_of(word, self.lease.configuration.epoch);
+        // A group that is not writable may be missing on the backup.
+        let is_due = self.is_writable(table)
+            && (!has_token
+                || (word & CLEAN_BIT == 0 && self.fabric.choose_index(RETRY_DIVISOR) == 0));
+        let session = self.clone();
+        self.spawner.spawn(Purpose::Hint.instrument(async move {
+            if !(is_due && session.check_group(table, word).await) {
+                session.fabric.sleep(DIRTY_TIME).await;
+            }
+            session.dirty_groups.0.borrow_mut().remove(&table);
+        }));
     }
 
-    /// Marks the group of `table` as clean, unless it has a lock or takes a write meanwhile.
-    async fn check_group(&self, table: NodeId, word: u64) {
+    /// Marks the group of `table` as clean, unless it has a lock or takes a write meanwhile. Returns `false` if it
+    /// has found either.
+    async fn check_group(&self, table: NodeId, word: u64) -> bool {
         let (shard, epoch) = (self.get_shard(table), self.lease.configuration.epoch);
         let (link, address) = (self.get_link(shard.backup), self.locate_clean_word(table));
         let mut token = word;
@@ -154,19 +161,20 @@ impl Session {
             token = epoch.0 << EPOCH_SHIFT | random & !CLEAN_BIT | 2;
             if wait_for_reply(link.compare_and_swap(address, word, token)).await.get_word(0) != word
             {
-                return;
+                return false;
             }
             self.fabric.sleep(self.fabric.get_round_trip() * QUIET_ROUND_TRIPS).await;
             if wait_for_reply(link.read(address, WORD_BYTES)).await.get_word(0) != token {
-                return;
+                return false;
             }
         }
         let first_lock = self.lease.configuration.geometry.locate_lock(shard.primary.extent, table);
         let read = self.get_link(shard.primary).read(first_lock, GROUP_NODES as usize * WORD_BYTES);
-        if wait_for_reply(read).await.iter().all(|&byte| byte == 0)
-            || self.fabric.has_bug(SeededBug("clean-despite-lock"))
-        {
+        let is_clean = wait_for_reply(read).await.iter().all(|&byte| byte == 0)
+            || self.fabric.has_bug(SeededBug("clean-despite-lock"));
+        if is_clean {
             link.compare_and_swap(address, token, token | CLEAN_BIT);
         }
+        is_clean
     }
 }

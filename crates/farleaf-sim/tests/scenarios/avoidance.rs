@@ -9,7 +9,9 @@ use farleaf_fabric::SeededBug;
 use farleaf_membership::{Configuration, Replica, Shard, observe};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, ServerFault, ServerId};
+use farleaf_sim::{
+    Cluster, ClusterOptions, Crash, Cut, HostId, LOCK_RECOVERY_TIME, ServerFault, ServerId,
+};
 use farleaf_tree::{Bytes, Error, RecoveryOptions, Response};
 
 use crate::support::{
@@ -28,6 +30,10 @@ fn list_keys() -> impl Iterator<Item = Bytes> {
 fn create_loaded_pool(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId) {
     let mut options = create_options(None, 16);
     (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    load_pool(seed, options)
+}
+
+fn load_pool(seed: u64, options: ClusterOptions) -> (Cluster, HostId) {
     let mut cluster = Cluster::new(seed, options);
     let reader = cluster.connect_worker();
     load_entries(&mut cluster, reader, 0..ENTRY_COUNT);
@@ -37,7 +43,10 @@ fn create_loaded_pool(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, Hos
 
 /// Returns a pool in which `SLOW` has a delay, and a worker that reads its leaves from their backups.
 fn start_reader(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId) {
-    let (mut cluster, reader) = create_loaded_pool(seed, seeded_bug);
+    wait_for_avoidance(create_loaded_pool(seed, seeded_bug))
+}
+
+fn wait_for_avoidance((mut cluster, reader): (Cluster, HostId)) -> (Cluster, HostId) {
     ServerFault::Delay.inject(&mut cluster.network, SLOW);
     for _ in 0..100 {
         let start = cluster.network.get_time();
@@ -305,6 +314,42 @@ fn a_forced_recovery_outlasts_the_sessions_on_the_missing_members() {
         let bug = Some(SeededBug("recover-without-wait"));
         assert!((0..3).any(|seed| count_all(seed, bug) != [0; 3]), "{case}");
     }
+}
+
+#[test]
+fn the_reads_of_a_group_that_takes_writes_are_seldom_repeated() {
+    let (mut cluster, reader) = start_reader(0, None);
+    let writer = cluster.connect_worker();
+    let count_reads = |cluster: &Cluster| {
+        ["backup_read_served", "backup_read_repeated"].map(|it| cluster.network.get_event_count(it))
+    };
+    let initial_counts = count_reads(&cluster);
+    submit_lookups(&mut cluster, reader, 10 * MILLISECOND, 100);
+    let [served_count, initial_count] = count_reads(&cluster);
+    for _ in 0..10 {
+        list_keys().for_each(|key| _ = cluster.submit(writer, create_put(&key, b"new")));
+        submit_lookups(&mut cluster, reader, 10 * MILLISECOND, 10);
+    }
+    let (read_count, repeated_count) =
+        (served_count - initial_counts[0], count_reads(&cluster)[1] - initial_count);
+    assert!(
+        repeated_count > 0 && repeated_count < read_count / 10,
+        "{repeated_count} of {read_count}"
+    );
+}
+
+/// The copies of this capacity take 30 s, and a verdict lasts for 20 s.
+#[test]
+fn a_slow_member_stays_avoided_while_shards_are_copied() {
+    let mut options = create_options(None, 8192);
+    options.server_count = 5;
+    let (mut cluster, reader) = wait_for_avoidance(load_pool(0, options));
+    cluster.network.kill_server(ServerId(3));
+    cluster.run_for(Duration::from_secs(22));
+    let served_count = cluster.network.get_event_count("backup_read_served");
+    submit_lookups(&mut cluster, reader, 100 * MILLISECOND, 10);
+    assert!(cluster.network.get_event_count("backup_read_served") > served_count);
+    assert!(cluster.get_status().unwrap().degraded_shards > 0);
 }
 
 #[test]
