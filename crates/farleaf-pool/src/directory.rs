@@ -14,6 +14,7 @@ use farleaf_fabric::control::{Answer, Call, LeaseInfo};
 use farleaf_fabric::{Epoch, LeaseId, Notify};
 use farleaf_membership::{Lease, get_worker_tag, sleep_randomly};
 use futures::future::{join, join_all};
+use rustc_hash::FxHashMap;
 
 use crate::layout::locate_revocation_mark;
 use crate::session::wait_for_reply;
@@ -41,6 +42,8 @@ struct MemberTable {
 pub struct Directory {
     lease: Rc<Lease>,
     tables: Vec<MemberTable>,
+    /// For each lease that has ended on some member, the number of tables that say so.
+    ended_counts: RefCell<FxHashMap<LeaseId, usize>>,
     revoked: RefCell<BTreeSet<LeaseId>>,
     blocking_holders: RefCell<BTreeSet<LeaseId>>,
     /// Notified after each listing.
@@ -50,8 +53,8 @@ pub struct Directory {
 impl Directory {
     pub(crate) fn new(lease: Rc<Lease>) -> Self {
         let tables = lease.links.iter().map(|_| MemberTable::default()).collect();
-        let (revoked, blocking_holders, updated) = Default::default();
-        Self { lease, tables, revoked, blocking_holders, updated }
+        let (ended_counts, revoked, blocking_holders, updated) = Default::default();
+        Self { lease, tables, ended_counts, revoked, blocking_holders, updated }
     }
 
     /// Returns the member that has the mailbox of this lease.
@@ -103,10 +106,16 @@ impl Directory {
     }
 
     fn has_ended(&self, id: LeaseId) -> bool {
-        self.revoked.borrow().contains(&id)
-            || (0..self.tables.len()).any(|member| {
-                self.get_table(member).get(&id).is_some_and(|info| info.ended_for_ms.is_some())
-            })
+        self.ended_counts.borrow().contains_key(&id) || self.revoked.borrow().contains(&id)
+    }
+
+    fn replace_ended(&self, table: &MemberTable, ended: Vec<(LeaseId, Duration)>) {
+        let mut counts = self.ended_counts.borrow_mut();
+        ended.iter().for_each(|(id, _)| *counts.entry(*id).or_default() += 1);
+        for (id, _) in table.ended.replace(ended) {
+            counts.entry(id).and_modify(|count| *count -= 1);
+        }
+        counts.retain(|_, count| *count > 0);
     }
 
     /// Returns whether `id` is listed, and has ended on no member.
@@ -234,7 +243,7 @@ impl Directory {
             let get_age = |info: &LeaseInfo| {
                 Some((info.id, Duration::from_millis(info.ended_for_ms?.into())))
             };
-            table.ended.replace(listing.leases.iter().filter_map(get_age).collect());
+            self.replace_ended(table, listing.leases.iter().filter_map(get_age).collect());
             table.leases.replace(listing.leases.into_iter().map(|info| (info.id, info)).collect());
             table.finished_count.set(target_count);
             self.updated.notify_all();
