@@ -257,3 +257,23 @@ fn a_merged_leaf_updates_the_directory_in_its_downlink() {
     assert_cost(measure_cost(&mut cluster, reader, &kept[..100], create_get), 1.15, 500.0);
     cluster.finish();
 }
+
+/// Equal spans of text keys hold very different numbers of them, so their tail must not be cut by span.
+#[test]
+fn a_busy_tail_of_text_keys_splits_off_full_leaves() {
+    let mut random = Rng::with_seed(1);
+    let create_key = |index: u64| {
+        let time_us = 1_800_000_000_000_000 + index * 160 + random.u64(..160);
+        format!("depot:{:03}:{time_us}:{:08x}", random.u8(..10), random.u32(..)).into_bytes()
+    };
+    let keys: Vec<_> = (0..10_000).map(create_key).collect();
+    let [mut loaded, mut cluster] = [0, 1].map(|_| Cluster::new(1, create_options(None, 8)));
+    write_keys(&mut loaded, &keys, Origin::Load);
+    let writer = cluster.connect_worker();
+    for keys in keys.chunks(50) {
+        execute_all(&mut cluster, writer, keys.iter().map(|key| create_put(key, &VALUE)));
+        cluster.run_for(Duration::from_millis(8));
+    }
+    let [expected, leaf_count] = [loaded, cluster].map(|mut it| it.finish().nodes_by_level[0]);
+    assert!(leaf_count * 10 <= expected * 12, "{leaf_count} leaves for {expected}");
+}

@@ -18,6 +18,16 @@ const RANDOM_FILL: f32 = 0.86;
 /// A leaf with fewer entries has few cells to be wrong about, and gets the fill of even keys.
 const MIN_RANDOM_ENTRY_COUNT: usize = 64;
 
+impl Node {
+    /// Returns whether adjacent keys differ in digits or letters only. Those take few values of a byte, so equal
+    /// spans of coordinates hold very different numbers of such keys.
+    pub(crate) fn has_text_keys(&self) -> bool {
+        let is_text =
+            |index| self.get_separator(index).last().is_some_and(u8::is_ascii_alphanumeric);
+        self.entries.len() > 1 && (1..self.entries.len()).all(is_text)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Spacing {
     Even,

@@ -148,7 +148,8 @@ impl Forecaster {
             Some(Some(true)) => self.fabric.count_event("forecast_revised"),
             _ => {}
         }
-        if run.plan.is_none() && run.split_count >= 1 << run.failure_count {
+        if run.plan.is_none() && run.split_count >= 1 << run.failure_count && !tail.has_text_keys()
+        {
             run.plan = TailPlan::new(tail, &mut meter, max_entries, now);
         }
         let fences = run.plan.as_ref()?.list_fences(tail);
