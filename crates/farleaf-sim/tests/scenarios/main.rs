@@ -31,6 +31,7 @@ mod link_queues;
 mod link_stalls;
 mod loads;
 mod lock_lists;
+mod lookahead;
 mod lookup_batches;
 mod lookup_starvation;
 mod lost_log_suffixes;

@@ -24,6 +24,15 @@ impl Layout {
 }
 
 impl Image {
+    pub(crate) fn get_block_count(&self) -> usize {
+        self.layout.get_block_count()
+    }
+
+    /// Returns the index, in key order, of the block that covers `key`.
+    pub(crate) fn find_block_index(&self, key: &[u8]) -> usize {
+        self.layout.find_block(Probe::at(key))
+    }
+
     /// Starts loading what [`Image::prefetch_block`] reads into the processor's cache.
     #[inline]
     pub(crate) fn prefetch_fences(&self) {

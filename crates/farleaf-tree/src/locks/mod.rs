@@ -11,6 +11,7 @@ mod guard;
 mod hot_range;
 mod retention;
 mod sender_lag;
+mod sequence;
 mod state;
 mod wait;
 

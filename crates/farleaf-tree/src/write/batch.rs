@@ -78,6 +78,7 @@ impl BatchCommitter {
         let mut evaluation = Evaluation::default();
         self.evaluate_batch(guard, &operations, values, &arena, &mut evaluation);
         let Evaluation { edits, changes, regrouping, results, .. } = &mut evaluation;
+        self.follow_sequence(guard, &operations, edits);
         HotRange::record_inserts(guard, edits, changes.insert_count, self.fabric.get_time());
         guard.get_state().freed_bytes.update(|count| count + changes.freed_bytes);
         let staging = stage_edits(guard, edits, std::mem::take(changes), may_edit_blocks);

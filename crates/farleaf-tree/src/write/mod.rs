@@ -14,6 +14,7 @@
 //! | `serving`, `holder_reads` | The requests of other workers, and the reads that need a lock |
 //! | `queues`, `sorting`, `combiner` | The operations that wait for each leaf, their order, and the start of their commits |
 //! | `locking`, `contention` | Locking a leaf or finding its holder, and predicting which it will be |
+//! | `lookahead` | Locking the leaves that ascending writes will reach next |
 //! | `large_values`, `evaluation`, `mutation`, `results` | The results and the changes of a batch |
 //! | `batch`, `pipeline`, `refusals` | Its commit and its answers, their waits for replies, and its operations in a full pool |
 //! | `block` | Single writes to leaves that nobody holds |
@@ -26,6 +27,7 @@ mod evaluation;
 mod holder_reads;
 mod large_values;
 mod locking;
+mod lookahead;
 mod mutation;
 mod pipeline;
 mod queues;
