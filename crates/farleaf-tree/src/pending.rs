@@ -179,6 +179,21 @@ impl State {
         self.requests.get_mut(id.index).filter(|pending| pending.serial == id.serial)
     }
 
+    /// Marks each batch that `is_selected` as not applied if its commit step has not left. The step must fail next.
+    fn revoke_unsent_commits(&mut self, is_selected: impl Fn(RequestId) -> bool) {
+        if self.steps.is_empty() {
+            return;
+        }
+        let steps = self.requests.iter().filter(|(_, it)| it.is_step && !it.may_have_applied);
+        let parents = steps.filter_map(|(_, it)| self.steps[it.tag as usize].parent);
+        for id in Vec::from_iter(parents.filter(|&id| is_selected(id))) {
+            if let Some(batch) = self.find_mut(id).filter(|parent| parent.is_atomic_write()) {
+                batch.may_have_applied = false;
+            }
+        }
+    }
+
+    /// Returns the selected requests, in the order of their indexes.
     fn list_ids(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> Vec<RequestId> {
         let selected = self.requests.iter().filter(|(_, pending)| is_selected(pending));
         selected.map(|(index, pending)| RequestId { index, serial: pending.serial }).collect()
@@ -599,6 +614,8 @@ impl PendingTable {
 
     /// Fails the requests `ids` and their steps, which must not take effect after a write that begins later.
     fn fail_with_steps(&self, ids: &[RequestId], get_cause: impl Fn(RequestId) -> Cause) {
+        let is_failing = |id: RequestId| ids.binary_search_by_key(&id.index, |it| it.index).is_ok();
+        self.state.borrow_mut().revoke_unsent_commits(is_failing);
         ids.iter().for_each(|&id| self.fail(id, get_cause(id)));
         let state = self.state.borrow();
         if !ids.is_empty() && !state.steps.is_empty() {
@@ -623,6 +640,7 @@ impl PendingTable {
                 pending.was_transfer_interrupted = true;
             }
         }
+        self.state.borrow_mut().revoke_unsent_commits(|_| true);
         let steps = self.state.borrow().list_ids(|pending| pending.is_step);
         steps.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);

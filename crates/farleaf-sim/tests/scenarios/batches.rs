@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
+use farleaf_membership::add_server;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent};
 use farleaf_tree::{
@@ -248,5 +249,41 @@ fn a_worker_that_closes_right_after_its_batch_settles_it_first() {
     cluster.wait_for_exit(&[owner]);
     assert!(cluster.take_completions().all(|completion| completion.result.is_ok()));
     assert_eq!(cluster.check_pool().batch_keys, 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_new_memory_server_fails_no_batch() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let worker = cluster.connect_worker();
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let address = cluster.network.add_server().get_address();
+    let add = async move |fabric| add_server(&fabric, &addresses, &address).await.unwrap();
+    let (host, _) = cluster.network.spawn_task(add);
+    for index in 0.. {
+        let mut batch = WriteBatch::new();
+        batch.put(create_key(index % 1000), "first").put(create_key(1000 + index % 1000), "second");
+        cluster.submit(worker, Request::Batch(batch));
+        cluster.run_for(Duration::from_micros(500));
+        if !cluster.network.is_host_running(host) {
+            break;
+        }
+    }
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    assert_eq!(cluster.take_completions().find_map(|completion| completion.result.err()), None);
+    cluster.finish();
+}
+
+#[test]
+fn a_single_write_passes_the_batches_that_wait_for_its_key() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let (worker, mut batch) = (cluster.connect_worker(), WriteBatch::new());
+    batch.increment("a", 1).put("b", "event");
+    (0..100).for_each(|_| _ = cluster.submit(worker, Request::Batch(batch.clone())));
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) < 95);
+    for key in [b"a", b"b"] {
+        cluster.execute(worker, Request::Write(Write::for_swap(key, None, None))).unwrap();
+    }
+    assert!(cluster.get_pending_count(None) > 80, "{}", cluster.get_pending_count(None));
     cluster.finish();
 }

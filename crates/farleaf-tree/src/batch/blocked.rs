@@ -148,18 +148,14 @@ impl BlockedWrites {
         true
     }
 
-    /// Starts the single writes to `key` again, and the oldest batch, which would block the later ones.
+    /// Starts the single writes to `key` again, and then the oldest batch, which would block all others.
     fn resume_writes(&self, key: &[u8]) {
-        let (pending, mut has_prepare) = (&self.worker.pending, false);
+        let pending = &self.worker.pending;
         self.with_queue(key, |queue| {
-            queue.retain(|write| {
-                let is_kept = write.is_prepare && has_prepare;
-                if !is_kept && pending.is_pending(write.id) {
-                    has_prepare |= write.is_prepare;
-                    pending.resume_write(write.id);
-                }
-                is_kept
-            })
+            queue.retain(|write| pending.is_pending(write.id));
+            queue.iter().filter(|it| !it.is_prepare).for_each(|it| pending.resume_write(it.id));
+            queue.retain(|write| write.is_prepare);
+            queue.pop_front().inspect(|write| pending.resume_write(write.id));
         });
     }
 }

@@ -25,12 +25,12 @@ pub(crate) enum Decision {
     Finished,
 }
 
-/// The bytes of an envelope that was read from the pool.
-pub(crate) struct StoredEnvelope(pub(super) Vec<u8>);
+/// The bytes of a well-formed envelope.
+pub(crate) struct StoredEnvelope(Vec<u8>);
 
 impl StoredEnvelope {
     pub(crate) fn decode(&self) -> Envelope<'_> {
-        Envelope::decode(&self.0).expect("a checksum has validated the envelope")
+        Envelope::decode(&self.0).expect("read_full_value has decoded it")
     }
 }
 
@@ -89,7 +89,7 @@ impl EnvelopeReader {
         }
     }
 
-    /// Returns `None` if `stored` was replaced and its overflow nodes were reused.
+    /// Returns `None` if `stored` was replaced and its overflow nodes were reused, or is malformed.
     pub(super) async fn read_full_value(
         &self,
         key: &[u8],
@@ -101,7 +101,10 @@ impl EnvelopeReader {
             false => stored.bytes,
         };
         Some(match is_envelope {
-            true => FullValue::Envelope(StoredEnvelope(bytes)),
+            true => {
+                Envelope::decode(&bytes)?;
+                FullValue::Envelope(StoredEnvelope(bytes))
+            }
             false => FullValue::Plain(Some(bytes)),
         })
     }
