@@ -333,10 +333,12 @@ impl Run {
         self.load.completions.clear();
         self.load.run_requests(&mut self.cluster, FINAL_REQUESTS);
         // On a slow network, a contended request can exceed a short timeout without any fault.
-        // A batch blocks its keys for five writes in a row.
-        let step_count = if self.load.workload.atomic_shape.has_batches() { 5 } else { 1 };
-        let may_time_out =
-            timeout < 4000 * step_count * self.cluster.network.options.get_write_time();
+        let min_timeout = 4000 * self.cluster.network.options.get_write_time();
+        // A batch blocks its keys for five writes in a row, and for as long as its owner stalls.
+        let may_time_out = match self.load.workload.atomic_shape.has_batches() {
+            true => timeout < LOCK_RECOVERY_TIME.max(5 * min_timeout),
+            false => timeout < min_timeout,
+        };
         let mut timeout_count = 0;
         for completion in &self.load.completions {
             match completion.result {

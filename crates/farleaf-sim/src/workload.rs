@@ -10,7 +10,7 @@ use farleaf_tree::{
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 
-use self::atomic::AtomicShape;
+use self::atomic::{AtomicShape, create_unit_change};
 
 /// The sequence number of the first ascending or descending key.
 const FIRST_SEQUENCE: u32 = 1 << 16;
@@ -132,7 +132,7 @@ impl Workload {
     }
 
     /// Returns an unconditional store or delete of one of the keys that `request` writes. A key that only
-    /// increments may change is incremented by 0.
+    /// increments may change gets one of those.
     pub fn generate_overwrite(&mut self, request: &Request) -> Option<Request> {
         let key = match request {
             Request::Write(write) => write.key.clone(),
@@ -146,7 +146,7 @@ impl Workload {
             Request::Get(_) | Request::Scan { .. } => return None,
         };
         if self.atomic_shape.is_protected(&key) {
-            return Some(Request::Write(Write::for_increment(key, 0)));
+            return Some(create_unit_change(key));
         }
         let value = (self.random.u8(..4) != 0).then(|| self.generate_value());
         let (condition, return_previous) = (Condition::Always, self.random.bool());

@@ -22,7 +22,7 @@ use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Inbox, Outbox, Session};
 
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
-use crate::batch::{BatchOwner, BlockedWrites, Settler};
+use crate::batch::BatchOwner;
 use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{
     Balancer, Delegator, HolderMonitor, ProgressReporter, ProxySelector, Responder,
@@ -119,9 +119,7 @@ impl Layers {
             responder.clone(),
         );
         let reader = Reader::new(context.clone(), routes.clone(), writer.clone());
-        let settler = Settler::new(context.clone(), reader.get_envelope_reader());
-        BlockedWrites::start(context.clone(), settler.clone());
-        let batch_owner = BatchOwner::new(context.clone(), settler);
+        let batch_owner = BatchOwner::start(context.clone(), reader.get_envelope_reader());
         let compactor = Compactor::start(context.clone(), structure.clone());
         TreeRepairer::start(
             context.clone(),

@@ -295,17 +295,36 @@ impl PendingTable {
         write: Write,
         parent: Option<RequestId>,
     ) -> impl Future<Output = Result<Response, Error>> + use<> {
+        let (id, result) = self.add_step(write, parent);
+        id.inspect(|&id| self.resume_write(id));
+        result
+    }
+
+    /// As [`PendingTable::run_step`], but the caller starts it. It has no id if `parent` has failed already.
+    pub(crate) fn add_step(
+        &self,
+        write: Write,
+        parent: Option<RequestId>,
+    ) -> (Option<RequestId>, impl Future<Output = Result<Response, Error>> + use<>) {
         let (state, (sender, receiver)) = (&mut *self.state.borrow_mut(), oneshot::channel());
-        if parent.is_none_or(|parent| state.find(parent).is_some()) {
+        let id = parent.is_none_or(|parent| state.find(parent).is_some()).then(|| {
             let tag = state.steps.insert(Step { sender, parent }) as u64;
             let id = state.insert(tag, Request::Write(write), [self.fabric.get_time(); 2]);
             state.find_mut(id).expect("id was inserted").is_step = true;
-            state.resumed_writes.push(id);
-        }
-        async { receiver.await.unwrap_or(Err(Error::NotApplied(Cause::Cancelled))) }
+            id
+        });
+        (id, async { receiver.await.unwrap_or(Err(Error::NotApplied(Cause::Cancelled))) })
     }
 
-    /// Has the engine start a write again that is not running.
+    /// Returns when a pending request was submitted, or its parent if it has one.
+    pub(crate) fn get_origin_time(&self, id: RequestId) -> Option<Timestamp> {
+        let state = self.state.borrow();
+        let request = state.find(id)?;
+        let parent = request.is_step.then(|| state.steps[request.tag as usize].parent).flatten();
+        Some(parent.and_then(|id| state.find(id)).unwrap_or(request).submitted_at)
+    }
+
+    /// Has the engine start a write that is not running.
     pub(crate) fn resume_write(&self, id: RequestId) {
         self.state.borrow_mut().resumed_writes.push(id);
     }

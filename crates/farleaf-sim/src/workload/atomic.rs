@@ -80,6 +80,20 @@ impl AtomicShape {
     }
 }
 
+fn create_transfer(source: u8, target: u8) -> Request {
+    let mut batch = WriteBatch::new();
+    batch.increment([ACCOUNT_PREFIX, source], -1).increment([ACCOUNT_PREFIX, target], 1);
+    Request::Batch(batch)
+}
+
+/// Returns an increment of `key`, or a transfer if that is an account.
+pub(super) fn create_unit_change(key: Bytes) -> Request {
+    match key[..] {
+        [ACCOUNT_PREFIX, index] => create_transfer(index & !1, index | 1),
+        _ => Request::Write(Write::for_increment(key, 1)),
+    }
+}
+
 /// Panics if `request` has read the accounts, and their sum is not 0.
 pub(crate) fn check_audit(request: &Request, result: &Result<Response, Error>) {
     let is_read = |it: &BatchOperation| matches!(it, BatchOperation::Get(key) if key.first() == Some(&ACCOUNT_PREFIX));
@@ -150,18 +164,13 @@ impl Workload {
     }
 
     fn generate_transfer(&mut self) -> Request {
-        // No balance recurs, which keeps the search of the checker short.
+        // Even accounts fall and odd ones rise. No balance recurs, which keeps the search of the checker short.
         let pair_count = self.atomic_shape.key_count / 2;
-        let [source, target] =
-            [0, 1].map(|it| [ACCOUNT_PREFIX, 2 * self.random.u8(..pair_count) + it]);
+        let [source, target] = [0, 1].map(|parity| 2 * self.random.u8(..pair_count) + parity);
         match self.random.u8(..8) {
             0 => self.atomic_shape.create_audit(),
-            1 | 2 => Request::Get(Bytes::from_slice(&target)),
-            _ => {
-                let mut batch = WriteBatch::new();
-                batch.increment(source, -1).increment(target, 1);
-                Request::Batch(batch)
-            }
+            1 | 2 => Request::Get(Bytes::from_slice(&[ACCOUNT_PREFIX, target])),
+            _ => create_transfer(source, target),
         }
     }
 }

@@ -287,3 +287,20 @@ fn a_single_write_passes_the_batches_that_wait_for_its_key() {
     assert!(cluster.get_pending_count(None) > 80, "{}", cluster.get_pending_count(None));
     cluster.finish();
 }
+
+/// Each completion starts the next batch, as in a default run of `redis-benchmark -t mset`.
+#[test]
+fn new_batches_do_not_pass_those_that_wait_for_the_same_key() {
+    const CLIENT_COUNT: usize = 50;
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let (worker, mut batch) = (cluster.connect_worker(), WriteBatch::new());
+    batch.put("key", "value");
+    let mut tags = Vec::new();
+    for index in 0..10 * CLIENT_COUNT {
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) < CLIENT_COUNT);
+        let is_overtaken = |old_index: usize| cluster.is_pending(tags[old_index]);
+        assert!(!index.checked_sub(3 * CLIENT_COUNT).is_some_and(is_overtaken), "at batch {index}");
+        tags.push(cluster.submit(worker, Request::Batch(batch.clone())));
+    }
+    cluster.finish();
+}

@@ -6,7 +6,6 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,68 +17,95 @@ use crate::context::{Context, deref_to_context};
 use crate::format::envelope::Envelope;
 use crate::key::copy_bytes;
 use crate::pending::RequestId;
-use crate::request::{BatchId, BatchStep, Bytes, Condition, Error};
+use crate::request::{BatchId, BatchStep, Bytes, Condition, Error, Response, Write};
 
 /// A write waits this long for the batch of a live lease, which leaves it as long again within the 2 s of a takeover.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A batch that waits for no other takes about half as many frames in a row.
+const DEADLOCK_FRAMES: u32 = 32;
 /// With this many keys, those that only a reader has reported are ignored.
 const MAX_ABANDONED_KEYS: usize = 1024;
 
 struct BlockedWrite {
     id: RequestId,
+    submitted_at: Timestamp,
     is_prepare: bool,
     /// The anchor of its batch, if it prepares an intent.
     anchor: Option<Bytes>,
 }
 
-pub(crate) struct BlockedWrites {
+pub(super) struct BlockedWrites {
     context: Rc<Context>,
     settler: Rc<Settler>,
-    /// Each key has a task.
+    /// Each key has a task. Its oldest request is first.
     queues: RefCell<FxHashMap<Bytes, VecDeque<BlockedWrite>>>,
 }
 
 deref_to_context!(BlockedWrites);
 
 impl BlockedWrites {
-    pub(crate) fn start(context: Rc<Context>, settler: Rc<Settler>) {
+    pub(super) fn start(context: Rc<Context>, settler: Rc<Settler>) -> Rc<Self> {
         let blocked = Rc::new(Self { context, settler, queues: RefCell::default() });
         blocked.spawner.spawn(blocked.clone().receive_writes());
         blocked.spawner.spawn(blocked.clone().receive_abandoned_keys());
+        blocked
+    }
+
+    /// Runs `prepare` as a step of `parent`, behind the older batches that wait for its key.
+    pub(super) async fn run_prepare(
+        self: &Rc<Self>,
+        prepare: Write,
+        parent: RequestId,
+    ) -> Result<Response, Error> {
+        let is_blocked = self.queues.borrow().contains_key(&prepare.key);
+        let (id, result) = self.worker.pending.add_step(prepare, Some(parent));
+        id.inspect(|&id| {
+            if is_blocked { self.add_write(id) } else { self.worker.pending.resume_write(id) }
+        });
+        result.await
     }
 
     async fn receive_writes(self: Rc<Self>) {
         loop {
-            for id in self.blocked_writes.take_items().await {
-                self.worker.pending.mark_waiting(id);
-                let Some(write) = self.worker.pending.get_write(id) else { continue };
-                self.fabric.count_event("write_blocked_by_batch");
-                let is_prepare = write.condition == Condition::BatchStep(BatchStep::Prepare);
-                let envelope = write.value.as_deref().filter(|_| is_prepare);
-                let anchor = envelope.and_then(|it| Envelope::decode(it)?.get_anchor());
-                let blocked = BlockedWrite { id, is_prepare, anchor: anchor.map(copy_bytes) };
-                self.watch_key(copy_bytes(&write.key), Some(blocked));
-            }
+            self.blocked_writes.take_items().await.into_iter().for_each(|id| self.add_write(id));
         }
+    }
+
+    fn add_write(self: &Rc<Self>, id: RequestId) {
+        let pending = &self.worker.pending;
+        pending.mark_waiting(id);
+        let Some((write, submitted_at)) = pending.get_write(id).zip(pending.get_origin_time(id))
+        else {
+            return;
+        };
+        self.fabric.count_event("write_blocked_by_batch");
+        let is_prepare = write.condition == Condition::BatchStep(BatchStep::Prepare);
+        let anchor = write.value.as_deref().filter(|_| is_prepare).and_then(Envelope::find_anchor);
+        self.watch_key(&write.key);
+        self.with_queue(&write.key, |queue| {
+            let index = queue.partition_point(|other| other.submitted_at <= submitted_at);
+            queue.insert(
+                index,
+                BlockedWrite { id, submitted_at, is_prepare, anchor: anchor.map(copy_bytes) },
+            );
+        });
     }
 
     async fn receive_abandoned_keys(self: Rc<Self>) {
         loop {
             for key in self.abandoned_keys.take_items().await {
                 if self.queues.borrow().len() < MAX_ABANDONED_KEYS && !self.is_closing.get() {
-                    self.watch_key(key, None);
+                    self.watch_key(&key);
                 }
             }
         }
     }
 
-    fn watch_key(self: &Rc<Self>, key: Bytes, write: Option<BlockedWrite>) {
-        let mut queues = self.queues.borrow_mut();
-        let entry = queues.entry(key);
-        if let Entry::Vacant(entry) = &entry {
-            self.spawner.spawn(self.clone().unblock_key(entry.key().clone()));
-        }
-        entry.or_default().extend(write);
+    fn watch_key(self: &Rc<Self>, key: &[u8]) {
+        self.queues.borrow_mut().entry(copy_bytes(key)).or_insert_with(|| {
+            self.spawner.spawn(self.clone().unblock_key(copy_bytes(key)));
+            VecDeque::new()
+        });
     }
 
     fn with_queue<T>(
@@ -138,7 +164,8 @@ impl BlockedWrites {
             self.fabric.count_event("batch_of_ended_lease_aborted");
         } else if wait_time >= ABORT_TIMEOUT {
             self.fabric.count_event("overdue_batch_aborted");
-        } else if wait_time >= self.session.get_overdue_time()
+        } else if wait_time
+            >= (self.fabric.get_frame_round_trip() + self.fabric.get_pace()) * DEADLOCK_FRAMES
             && self.with_queue(key, |queue| queue.iter().any(has_priority))
         {
             self.fabric.count_event("deadlocked_batch_aborted");

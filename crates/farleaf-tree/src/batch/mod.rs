@@ -24,6 +24,4 @@ mod evaluation;
 mod owner;
 mod settlement;
 
-pub(crate) use self::blocked::BlockedWrites;
 pub(crate) use self::owner::BatchOwner;
-pub(crate) use self::settlement::Settler;

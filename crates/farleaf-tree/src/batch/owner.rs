@@ -6,6 +6,7 @@ use std::rc::Rc;
 use farleaf_fabric::{Notify, SeededBug, Semaphore};
 use futures::future::join_all;
 
+use super::blocked::BlockedWrites;
 use super::evaluation::{Change, evaluate_batch, list_keys, predict_changes};
 use super::settlement::{Settler, create_replacement, is_applied};
 use crate::context::{Context, deref_to_context};
@@ -13,6 +14,7 @@ use crate::entries::Effect;
 use crate::format::envelope::{Envelope, EnvelopeKind, encode_keys};
 use crate::key::copy_bytes;
 use crate::pending::RequestId;
+use crate::read::EnvelopeReader;
 use crate::request::{
     BatchId, BatchOutcome, BatchStep, Bytes, Cause, Condition, Error, Request, Response, Write,
     WriteBatch,
@@ -24,6 +26,7 @@ const MAX_RUNNING_KEYS: usize = 4096;
 pub(crate) struct BatchOwner {
     context: Rc<Context>,
     settler: Rc<Settler>,
+    blocked: Rc<BlockedWrites>,
     key_permits: Rc<Semaphore>,
     attempt_count: Cell<u64>,
     running_count: Cell<usize>,
@@ -68,12 +71,16 @@ impl Interruption {
 }
 
 impl BatchOwner {
-    pub(crate) fn new(context: Rc<Context>, settler: Rc<Settler>) -> Rc<Self> {
+    /// Also starts the tasks of the writes that batches block.
+    pub(crate) fn start(context: Rc<Context>, reader: EnvelopeReader) -> Rc<Self> {
+        let settler = Settler::new(context.clone(), reader);
+        let blocked = BlockedWrites::start(context.clone(), settler.clone());
         let (attempt_count, running_count, batch_finished) = Default::default();
         let key_permits = Semaphore::new(MAX_RUNNING_KEYS);
         Rc::new(Self {
             context,
             settler,
+            blocked,
             key_permits,
             attempt_count,
             running_count,
@@ -194,7 +201,7 @@ impl Attempt<'_> {
                 condition: Condition::BatchStep(BatchStep::Prepare),
                 return_previous: true,
             };
-            match self.run_step(write).await? {
+            match self.owner.blocked.run_prepare(write, self.request).await? {
                 Response::Written { applied: true, previous, .. } => return Ok(previous),
                 Response::Written { previous, .. } => expected = previous,
                 response => unreachable!("{response:?} does not answer a step"),

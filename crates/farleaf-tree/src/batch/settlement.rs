@@ -17,7 +17,7 @@ pub(super) struct UndecidedBatch {
     pub(super) anchor: Bytes,
 }
 
-pub(crate) struct Settler {
+pub(super) struct Settler {
     context: Rc<Context>,
     reader: EnvelopeReader,
 }
@@ -40,7 +40,7 @@ pub(super) fn is_applied(response: &Response) -> bool {
 }
 
 impl Settler {
-    pub(crate) fn new(context: Rc<Context>, reader: EnvelopeReader) -> Rc<Self> {
+    pub(super) fn new(context: Rc<Context>, reader: EnvelopeReader) -> Rc<Self> {
         Rc::new(Self { context, reader })
     }
 
