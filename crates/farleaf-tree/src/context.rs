@@ -10,6 +10,7 @@ use farleaf_pool::layout::Pointer;
 
 use crate::cache::Cache;
 use crate::delay::DelayHistory;
+use crate::entries::Entries;
 use crate::link_queues::LinkQueues;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
@@ -54,7 +55,7 @@ pub(crate) struct Context {
     pub(crate) refused_writes: WorkQueue<RequestId>,
     /// The writes that have met the envelope of a batch.
     pub(crate) blocked_writes: WorkQueue<RequestId>,
-    /// The keys on which a reader has met the envelope of an ended lease.
+    /// The keys whose envelopes may have no live owner.
     pub(crate) abandoned_keys: WorkQueue<Bytes>,
     is_aborted: Cell<bool>,
     aborted: Notify,
@@ -78,6 +79,12 @@ impl Context {
             is_aborted: false.into(),
             aborted: Notify::default(),
         })
+    }
+
+    /// Has the batches on `entries` settled, if they are decided or their leases have ended.
+    pub(crate) fn report_envelopes(&self, entries: &Entries) {
+        let envelopes = entries.iterate_stored(0..entries.len()).filter(|it| it.1.is_envelope());
+        envelopes.for_each(|(key, _)| self.abandoned_keys.add_item(Bytes::from_slice(key)));
     }
 
     /// Has the session ended like a failed one. Its tasks may run until then.

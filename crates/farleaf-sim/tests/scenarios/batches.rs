@@ -304,3 +304,14 @@ fn new_batches_do_not_pass_those_that_wait_for_the_same_key() {
     }
     cluster.finish();
 }
+
+#[test]
+fn the_sweep_settles_a_batch_whose_keys_nobody_uses() {
+    let Stage { mut cluster, owner, .. } = Stage::start(16);
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    cluster.kill_host(owner, Crash::Immediate);
+    assert_eq!(cluster.check_pool().batch_keys, 3);
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.check_pool().batch_keys, 0);
+    cluster.finish();
+}

@@ -23,7 +23,7 @@ use crate::request::{BatchId, BatchStep, Bytes, Condition, Error, Response, Writ
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A batch that waits for no other takes about half as many frames in a row.
 const DEADLOCK_FRAMES: u32 = 32;
-/// With this many keys, those that only a reader has reported are ignored.
+/// With this many keys, those for which no write waits are ignored.
 const MAX_ABANDONED_KEYS: usize = 1024;
 
 struct BlockedWrite {

@@ -86,6 +86,7 @@ impl Compactor {
         for (index, child) in children {
             let previous = group.take().filter(|(last_index, _)| last_index + 1 == index);
             let Some(child) = child else { continue };
+            self.report_envelopes(&child.entries);
             // A merge must not undo a relocation.
             let is_avoided =
                 |index| self.session.is_node_avoided(parent.get_child(index).pointer.node);
