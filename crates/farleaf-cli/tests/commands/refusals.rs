@@ -86,3 +86,9 @@ fn another_wire_version_is_refused_by_number() {
         create_command(arguments).args(["--memory", &address]).expect_failure(1, &expected);
     }
 }
+
+#[test]
+fn a_memory_server_refuses_a_capacity_above_its_memory_limit() {
+    create_command(&["memory", "--listen=127.0.0.1:0", "--no-save", "--capacity=100TiB"])
+        .expect_failure(1, "100.0 TiB, but the memory limit");
+}
