@@ -113,7 +113,7 @@ shrinks only with the sum. This has not been measured on many machines yet.
 At first a thread that waited for a core counted as loaded, so a server that was short of CPU time added threads, which made it slower. Three overloaded servers that were
 moved to one busy core after their start, with `--force-torn-reads`, completed 20,000 and 28,000 ops/s in two steps, and had timeouts in 4 of 4 runs. With `--threads 1` they completed 32,000 and 36,000, and had no
 timeout in 3 runs. `--threads 3` had timeouts too, also before this change, so moving the connections is not the cause. No answer was wrong.
-The load is now at most the processor time of the thread. Where the kernel accounts for steal time, that no longer counts either.
+The load is now at most the processor time of the thread. Where the kernel accounts for steal time, that no longer counts either. Three overloaded servers that were moved to one core then kept one thread each, where they had used up to three.
 
 The poll of 1 ms was meant for sequential requests, but batches started it too. Now only a frame with up to four data verbs does. These are three
 alternating runs of the parcel mix at 400,000 ops/s for 1.5 s, with 2 workers, and 4 servers on 2 cores. Compilers competed for all cores.
