@@ -42,7 +42,7 @@ With 3 billion entries and the default threads of the memory servers, 15M held u
 One holder served 260,000 to 380,000 per second for three seconds, for a reason that the trace does not show, and never caught up. The links were normal. Up to second 52 the other depots kept their rate.
 Then the writes to that one holder filled the limit on running writes of every worker, and all operations waited. By second 65 about 1M completed. The run had 85 million retries, 10,000 handoffs and 72,000 events of lockstep, and no holder was revoked.
 
-This reading of the trace suggests three steps, none of which is built:
+This reading of the trace suggests three steps. [A later entry](holder-backlog.md) has the first and the third.
 
 1. Limit the writes for each holder, so that one hot range cannot take the limit of a worker.
 2. Give the largest depot headroom, by striping it or by a cheaper split. We had dropped striping because the simulator showed no need.

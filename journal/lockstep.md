@@ -1,5 +1,7 @@
 # Keeping workers in step
 
+The control of this entry has been replaced by [a watermark at each tail](holder-backlog.md).
+
 ## Problem
 
 One machine held 8M ops/s, but completed only 4M when 14M were offered, and did not recover at 8M either. A commit had 2 writes instead of 25.

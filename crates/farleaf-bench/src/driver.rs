@@ -16,8 +16,8 @@ use anyhow::Result;
 use farleaf::{Completion, Metrics, Options, Request};
 use serde::{Deserialize, Serialize};
 
+use crate::counters::Counters;
 use crate::plan::Plan;
-use crate::record::Counters;
 
 pub(crate) use library::connect_worker;
 pub(crate) use valkey::read_valkey_info;

@@ -10,6 +10,7 @@
 
 mod arguments;
 pub mod chart;
+mod counters;
 mod distributed;
 mod driver;
 mod fault;

@@ -1,11 +1,11 @@
 //! What generators measure during one command. Records merge across threads and processes.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::counters::{Counters, add_counters};
 use crate::histogram::Histogram;
 use crate::scenario::Kind;
 use crate::trace::TraceRecord;
@@ -15,9 +15,6 @@ use crate::view::{Problem, Violation};
 const MAX_EXAMPLES: usize = 5;
 /// The time resolution of the measures of a fault.
 pub(crate) const INTERVAL: Duration = Duration::from_millis(10);
-
-/// Named totals of a driver, such as `frame_count`.
-pub(crate) type Counters = BTreeMap<String, u64>;
 
 /// Everything that went wrong, warm-up included.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -225,9 +222,7 @@ impl Record {
             interval.reads.merge(added.reads);
             interval.writes.merge(added.writes);
         }
-        for (name, count) in other.counters {
-            *self.counters.entry(name).or_default() += count;
-        }
+        add_counters(&mut self.counters, other.counters);
         self.served_counts.extend(other.served_counts);
     }
 }

@@ -257,7 +257,7 @@ impl Report {
             unjudged_answers: record.findings.count_unjudged_answers(),
             dropped_reads: record.findings.dropped_reads,
             stopped_generators: stops.len(),
-            unacknowledged_writes: stops.iter().map(|stop| stop.unacknowledged.len()).sum(),
+            unacknowledged_writes: stops.iter().map(|stop| stop.unacknowledged.get_length()).sum(),
             sessions_lost: get_counter("sessions_lost") as u64,
             wire_bytes_per_op: (get_counter("sent_bytes") + get_counter("received_bytes"))
                 / operation_count,

@@ -32,18 +32,53 @@ pub(crate) struct WriteId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct PackedWrite(u64);
 
+const INDEX_SHIFT: u32 = 25;
+
 impl From<WriteId> for PackedWrite {
     #[inline]
     fn from(write: WriteId) -> Self {
-        Self(write.entry.index << 25 | u64::from(write.entry.depot) << 9 | u64::from(write.number))
+        Self(
+            write.entry.index << INDEX_SHIFT
+                | u64::from(write.entry.depot) << 9
+                | u64::from(write.number),
+        )
     }
 }
 
 impl From<PackedWrite> for WriteId {
     #[inline]
     fn from(PackedWrite(word): PackedWrite) -> Self {
-        let entry = EntryId { depot: (word >> 9) as u16, index: word >> 25 };
+        let entry = EntryId { depot: (word >> 9) as u16, index: word >> INDEX_SHIFT };
         Self { entry, number: word as u16 % (1 << 9) }
+    }
+}
+
+/// A set of writes, as the differences between their sorted numbers. A result file compresses those to under two
+/// bytes per write.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WriteSet(Vec<u64>);
+
+impl WriteSet {
+    pub(crate) fn get_length(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn list_writes(&self) -> impl Iterator<Item = PackedWrite> {
+        self.0.iter().scan(0_u64, |number, &difference| {
+            *number = number.wrapping_add(difference);
+            Some(PackedWrite(number.rotate_left(INDEX_SHIFT)))
+        })
+    }
+}
+
+impl FromIterator<PackedWrite> for WriteSet {
+    fn from_iter<T: IntoIterator<Item = PackedWrite>>(writes: T) -> Self {
+        let mut numbers =
+            Vec::from_iter(writes.into_iter().map(|it| it.0.rotate_right(INDEX_SHIFT)));
+        numbers.sort_unstable();
+        let mut previous = 0;
+        numbers.iter_mut().for_each(|it| *it -= std::mem::replace(&mut previous, *it));
+        Self(numbers)
     }
 }
 

@@ -15,11 +15,12 @@ use farleaf_tree::{Completion, Engine, EngineOptions, EngineState, Request, Stat
 use futures::FutureExt;
 
 use crate::arguments::RunArguments;
+use crate::counters::Counters;
 use crate::driver::Driver;
 use crate::generator::{Command, Generator};
 use crate::pace::Step;
 use crate::plan::Plan;
-use crate::record::{Counters, KindRecord, Record, SecondRecord};
+use crate::record::{KindRecord, Record, SecondRecord};
 use crate::scenario::Kind;
 use crate::trace::TraceTables;
 use crate::workload::{Mix, Workload};

@@ -6,6 +6,7 @@ use std::fmt;
 use farleaf::{LinkStatistics, Metrics};
 use serde::{Deserialize, Serialize};
 
+use crate::counters::{Counters, add_counters, join_counts, subtract_counters};
 use crate::units::format_count;
 
 /// The last second of a step can be empty.
@@ -21,6 +22,17 @@ pub(crate) struct Sample {
     pub(crate) metrics: Metrics,
 }
 
+impl Sample {
+    fn list_events(&self) -> Counters {
+        self.metrics.event_counts.iter().map(|(&name, &count)| (name.to_owned(), count)).collect()
+    }
+
+    fn list_wire_bytes(&self) -> Counters {
+        let traffic = self.metrics.traffic_by_purpose.iter();
+        traffic.map(|(purpose, traffic)| (purpose.to_string(), traffic.wire_bytes)).collect()
+    }
+}
+
 /// A figure of one generator in one second. docs/workloads.md defines each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -29,12 +41,22 @@ enum Figure {
     LagMs,
     WaitingReads,
     WaitingWrites,
+    WithheldWrites,
     RunningReads,
     RunningWrites,
     Served,
     HolderQueue,
     Commits,
     PaceUs,
+    SlowestLinkMs,
+    SplitWaitMs,
+    SplitWriteMs,
+}
+
+impl Figure {
+    fn get_name(self) -> String {
+        serde_json::json!(self).as_str().unwrap_or_default().to_owned()
+    }
 }
 
 /// The traffic of all generators to one memory server in one second.
@@ -77,6 +99,17 @@ pub(crate) struct TraceRecord {
     figures: BTreeMap<Figure, Vec<(u64, u64)>>,
     /// By address.
     links: BTreeMap<String, LinkRecord>,
+    /// Those that are not 0.
+    events: Counters,
+    /// By purpose.
+    wire_bytes: Counters,
+}
+
+/// Returns the increase of each of the totals `end` that has grown since `start`.
+fn list_increases(end: Counters, start: &Counters) -> Counters {
+    let mut increases = subtract_counters(end, start);
+    increases.retain(|_, count| *count > 0);
+    increases
 }
 
 impl TraceRecord {
@@ -85,25 +118,33 @@ impl TraceRecord {
         let (before, after) = (&start.metrics.statistics, &end.metrics.statistics);
         let seconds = (end.time - start.time).max(MIN_SECONDS);
         let get_mean = |end_us: u64, start_us: u64| (end_us - start_us) as f64 / 1e6 / seconds;
+        let links = end.metrics.links.iter().map(|(address, totals)| {
+            let earlier = start.metrics.links.get(address).copied().unwrap_or_default();
+            (address.clone(), LinkRecord::new(totals, &earlier))
+        });
+        let links: BTreeMap<_, _> = links.collect();
+        let round_trips = links.values().map(|it| it.round_trip_us / it.frame_count.max(1));
         let figures = [
             (Figure::CpuPercent, (end.cpu_seconds - start.cpu_seconds) / seconds * 100.0),
             (Figure::LagMs, end.lag * 1e3),
             (Figure::WaitingReads, get_mean(after.waiting_read_us, before.waiting_read_us)),
             (Figure::WaitingWrites, get_mean(after.waiting_write_us, before.waiting_write_us)),
+            (Figure::WithheldWrites, get_mean(after.withheld_write_us, before.withheld_write_us)),
             (Figure::RunningReads, get_mean(after.running_read_us, before.running_read_us)),
             (Figure::RunningWrites, get_mean(after.running_write_us, before.running_write_us)),
             (Figure::Served, (after.delegated_served - before.delegated_served) as f64),
             (Figure::HolderQueue, get_mean(after.delegated_us, before.delegated_us)),
             (Figure::Commits, (after.commits - before.commits) as f64),
             (Figure::PaceUs, end.metrics.pace.as_micros() as f64),
+            (Figure::SlowestLinkMs, round_trips.max().unwrap_or(0) as f64 / 1e3),
+            (Figure::SplitWaitMs, (after.split_wait_us - before.split_wait_us) as f64 / 1e3),
+            (Figure::SplitWriteMs, (after.split_write_us - before.split_write_us) as f64 / 1e3),
         ];
-        let links = end.metrics.links.iter().map(|(address, totals)| {
-            let earlier = start.metrics.links.get(address).copied().unwrap_or_default();
-            (address.clone(), LinkRecord::new(totals, &earlier))
-        });
         Self {
             figures: figures.map(|(name, it)| (name, vec![(it.round() as u64, generator)])).into(),
-            links: links.collect(),
+            links,
+            events: list_increases(end.list_events(), &start.list_events()),
+            wire_bytes: list_increases(end.list_wire_bytes(), &start.list_wire_bytes()),
         }
     }
 
@@ -114,15 +155,24 @@ impl TraceRecord {
         for (address, link) in other.links {
             self.links.entry(address).or_default().merge(link);
         }
+        add_counters(&mut self.events, other.events);
+        add_counters(&mut self.wire_bytes, other.wire_bytes);
     }
 
     /// Returns `None` if no generator is a worker.
     pub(crate) fn summarize(&self) -> Option<TraceReport> {
+        let &(_, holder) = self.figures.get(&Figure::HolderQueue)?.iter().max()?;
+        let holder_figures = self.figures.iter().filter_map(|(&name, values)| {
+            Some((name, values.iter().find(|&&(_, generator)| generator == holder)?.0))
+        });
         let generators = self.figures.iter().map(|(&name, values)| (name, Spread::new(values)));
         let links = self.links.iter().filter(|(_, link)| link.frame_count > 0);
-        (!self.figures.is_empty()).then(|| TraceReport {
+        Some(TraceReport {
             generators: generators.collect(),
+            longest_queue: holder_figures.collect(),
             links: links.map(|(address, link)| (address.clone(), LinkReport::new(link))).collect(),
+            events: self.events.clone(),
+            wire_bytes: self.wire_bytes.clone(),
         })
     }
 }
@@ -182,29 +232,46 @@ impl fmt::Display for LinkReport {
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct TraceReport {
     generators: BTreeMap<Figure, Spread>,
+    /// The figures of the generator with the longest `holder_queue`.
+    longest_queue: BTreeMap<Figure, u64>,
     links: BTreeMap<String, LinkReport>,
+    events: Counters,
+    wire_bytes: Counters,
 }
 
-/// The traces of some seconds, each with its number. They print as two tables.
+/// The traces of some seconds, each with its number. They print as tables.
 pub(crate) struct TraceTables<'a>(pub(crate) Vec<(usize, &'a TraceReport)>);
 
 impl TraceTables<'_> {
-    fn write_generators(
+    /// Writes a row for each second, with the result of `format_cell` for each figure.
+    fn write_figures(
         &self,
         output: &mut fmt::Formatter<'_>,
-        first: &TraceReport,
+        title: &str,
+        format_cell: impl Fn(&TraceReport, Figure) -> String,
     ) -> fmt::Result {
-        write!(output, "\nGenerators, median/maximum\nsecond")?;
-        for figure in first.generators.keys() {
-            write!(output, "{:>15}", serde_json::json!(figure).as_str().unwrap_or_default())?;
-        }
+        let figures = || self.0[0].1.generators.keys();
+        write!(output, "\n{title}\nsecond")?;
+        figures().try_for_each(|figure| write!(output, " {:>15}", figure.get_name()))?;
         for (second, trace) in &self.0 {
             write!(output, "\n{second:>6}")?;
-            for Spread { median, max, .. } in trace.generators.values() {
-                write!(output, "{:>15}", format!("{median}/{max}"))?;
-            }
+            figures()
+                .try_for_each(|&figure| write!(output, " {:>15}", format_cell(trace, figure)))?;
         }
         writeln!(output)
+    }
+
+    /// Writes a row for each second, with the counts that `get_counts` selects.
+    fn write_counts(
+        &self,
+        output: &mut fmt::Formatter<'_>,
+        title: &str,
+        get_counts: impl Fn(&TraceReport) -> &Counters,
+    ) -> fmt::Result {
+        writeln!(output, "\n{title}")?;
+        self.0.iter().try_for_each(|(second, trace)| {
+            writeln!(output, "{second:>6}  {}", join_counts(get_counts(trace).iter()))
+        })
     }
 
     fn write_links(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -225,9 +292,23 @@ impl TraceTables<'_> {
 
 impl fmt::Display for TraceTables<'_> {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some((_, first)) = self.0.first() else { return Ok(()) };
-        self.write_generators(output, first)?;
-        self.write_links(output)
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        self.write_figures(output, "Generators, median/maximum", |trace, figure| {
+            let Spread { median, max, .. } = trace.generators[&figure];
+            format!("{median}/{max}")
+        })?;
+        let title = "The generator with the longest holder_queue, whose index follows the @";
+        self.write_figures(output, title, |trace, figure| match trace.longest_queue[&figure] {
+            length if figure == Figure::HolderQueue => {
+                format!("{length}@{}", trace.generators[&figure].max_generator)
+            }
+            value => value.to_string(),
+        })?;
+        self.write_links(output)?;
+        self.write_counts(output, "Wire bytes", |trace| &trace.wire_bytes)?;
+        self.write_counts(output, "Events", |trace| &trace.events)
     }
 }
 
@@ -242,6 +323,8 @@ mod tests {
         let start = Sample { time: 1.0, cpu_seconds: 0.0, lag: 0.0, metrics: Metrics::default() };
         let mut metrics = Metrics::default();
         metrics.statistics.waiting_read_us = waiting_count * 500_000;
+        metrics.statistics.delegated_us = round_trip.as_micros() as u64 * 1000;
+        metrics.event_counts.insert("operation_declined", waiting_count);
         let link = metrics.links.entry("server".to_owned()).or_default();
         (link.frame_count, link.round_trip_sum) = (10, 10 * round_trip);
         TraceRecord::new(generator, &start, &Sample { time: 1.5, metrics, ..start })
@@ -265,5 +348,8 @@ mod tests {
             (report.links["server"].frames, report.links["server"].round_trip_ms),
             (30, 4.0)
         );
+        let holder_figures = [Figure::HolderQueue, Figure::WaitingReads, Figure::SlowestLinkMs];
+        assert_eq!(holder_figures.map(|figure| report.longest_queue[&figure]), [18, 7, 9]);
+        assert_eq!(report.events["operation_declined"], 912);
     }
 }

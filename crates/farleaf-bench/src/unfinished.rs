@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{PackedWrite, Share, WriteId};
+use crate::scenario::{PackedWrite, Share, WriteId, WriteSet};
 
 /// How far a generator got in a step that it did not finish.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub(crate) struct StopPoint {
     /// It sent none of its writes from this event time on.
     pub(crate) unsent_from: f64,
     /// The earlier writes without an acknowledgement. All other earlier ones had one.
-    pub(crate) unacknowledged: Vec<PackedWrite>,
+    pub(crate) unacknowledged: WriteSet,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -47,7 +47,7 @@ impl UnfinishedWrites {
                 format!("a stop point is of generator {} of {generator_count}", stop.generator)
             })?;
             *time = time.min(stop.unsent_from);
-            self.unacknowledged.extend(stop.unacknowledged);
+            self.unacknowledged.extend(stop.unacknowledged.list_writes());
         }
         self.runs.push(UnfinishedRun { end, unsent_from });
         Ok(())

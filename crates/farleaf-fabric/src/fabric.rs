@@ -55,7 +55,6 @@ pub struct Fabric {
     /// By address: until when a connection waited for the first DNS lookup of its name.
     first_lookup_ends: RefCell<BTreeMap<String, Timestamp>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
-    idle_time: Cell<Duration>,
     task_interruption_permille: Cell<u32>,
     pub(crate) time_slice: TimeSlice,
     read_work_time: RefCell<Box<dyn FnMut() -> Duration>>,
@@ -74,7 +73,6 @@ impl Fabric {
             estimators: RefCell::default(),
             first_lookup_ends: RefCell::default(),
             events: RefCell::default(),
-            idle_time: Cell::default(),
             task_interruption_permille: Cell::new(0),
             time_slice: TimeSlice::default(),
             read_work_time: RefCell::new(Box::new(Duration::default)),
@@ -293,16 +291,6 @@ impl Fabric {
         cfg!(feature = "seeded-bugs")
             && self.task_interruption_permille.get() > 0
             && self.random.borrow_mut().u32(..1000) < self.task_interruption_permille.get()
-    }
-
-    /// Returns the total time for which the thread has had nothing to do.
-    pub fn get_idle_time(&self) -> Duration {
-        self.idle_time.get()
-    }
-
-    /// For the driver: adds a wait for events to [`Fabric::get_idle_time`].
-    pub fn add_idle_time(&self, duration: Duration) {
-        self.idle_time.update(|total| total + duration);
     }
 
     /// For the driver: moves the clock forward and wakes the timers that are due.

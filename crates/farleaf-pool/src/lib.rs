@@ -5,7 +5,6 @@
 
 mod allocator;
 mod backup_reads;
-mod board;
 mod commit;
 mod commit_marks;
 mod directory;
@@ -23,7 +22,6 @@ mod table_update;
 mod witnesses;
 
 pub use allocator::{Allocator, NoWritableNode, PendingNode, Priority, SpareNode};
-pub use board::Board;
 pub use commit::PendingCommit;
 pub use commit_marks::DataNodeFilter;
 pub use directory::Directory;

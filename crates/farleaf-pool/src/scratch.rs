@@ -10,7 +10,6 @@
 //! | Doorbells | peers | One word per channel and slot: how far that peer has written |
 //! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
 //! | Progress report | the owner | On its home, in place of its own consumed offset: its delays and pauses |
-//! | Board | every lease | In slot 0 of the first member only: a signal and one word per slot, for hints |
 //! | Rings | the owner | Its outgoing messages |
 
 use std::ops::Range;
@@ -114,12 +113,8 @@ impl ScratchLayout {
         self.locate_doorbell(slot, channel, writer_slot).add_offset(self.slot_count * 16)
     }
 
-    pub(crate) fn locate_board(self, index: u32) -> Address {
-        self.locate(0, self.get_doorbells_offset() + self.slot_count * 32 + u64::from(index) * 8)
-    }
-
     pub(crate) fn get_ring_pages(self) -> Range<usize> {
-        let start = (self.get_doorbells_offset() + self.slot_count * 40 + 8).div_ceil(PAGE_BYTES);
+        let start = (self.get_doorbells_offset() + self.slot_count * 32).div_ceil(PAGE_BYTES);
         start as usize..(self.slot_bytes / PAGE_BYTES).min(MAX_PAGES) as usize
     }
 }

@@ -47,7 +47,7 @@ pub(crate) const WORKER_COUNTS: &[Metric<Metrics, u64>] = &[
 
 /// Counters of seconds, from microseconds. The rate of each is the mean length of a queue.
 #[rustfmt::skip]
-pub(crate) const WORKER_TIMES: [Metric<Metrics, u64>; 5] = [
+pub(crate) const WORKER_TIMES: [Metric<Metrics, u64>; 8] = [
     ("worker_waiting_read_seconds", "Time that reads waited for admission.",
         |it| it.statistics.waiting_read_us),
     ("worker_waiting_write_seconds", "Time that writes waited for admission.",
@@ -58,6 +58,12 @@ pub(crate) const WORKER_TIMES: [Metric<Metrics, u64>; 5] = [
         |it| it.statistics.running_write_us),
     ("worker_delegated_seconds", "Time that operations of other workers waited here.",
         |it| it.statistics.delegated_us),
+    ("worker_withheld_write_seconds", "Time that writes waited for the window of their holder.",
+        |it| it.statistics.withheld_write_us),
+    ("worker_split_wait_seconds", "Time that splits waited for their new nodes.",
+        |it| it.statistics.split_wait_us),
+    ("worker_split_write_seconds", "Time that splits waited for their writes.",
+        |it| it.statistics.split_write_us),
 ];
 
 /// Counters by memory server, as sums over the threads.

@@ -87,6 +87,7 @@ impl RunningSession {
         let can_start = |lane| {
             (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
+        self.layers.start_withheld_writes(|| can_start(Lane::Write));
         self.layers.start_deferred_requests(can_start, |group| self.layers.start_requests(group));
         loop {
             let oldest_start = waiting.get_oldest_read().and_then(|id| pending.get_start_time(id));
@@ -124,7 +125,7 @@ pub struct Engine {
     waiting_lookups: VecDeque<DetachedLookup>,
     timeout_check: Option<Sleep>,
     /// The time of the last poll in microseconds, and the result of `get_queue_lengths` after it.
-    queue_sample: (u64, [usize; 5]),
+    queue_sample: (u64, [usize; 6]),
     cancellation_source: Option<Box<dyn FnMut() -> Vec<u64>>>,
     /// Each task that lists fences owns a reference.
     fence_tasks: Rc<()>,
@@ -302,7 +303,7 @@ impl Engine {
     }
 
     /// Returns the lengths that `add_queue_times` integrates, in its order.
-    fn get_queue_lengths(&self) -> [usize; 5] {
+    fn get_queue_lengths(&self) -> [usize; 6] {
         let layers = match &self.phase {
             Phase::Running(session) => Some(&session.layers),
             _ => None,
@@ -316,6 +317,7 @@ impl Engine {
             self.worker.pending.get_running_weight(Lane::Read),
             self.worker.pending.get_running_weight(Lane::Write),
             layers.map_or(0, |layers| layers.get_unanswered_count()),
+            layers.map_or(0, |layers| layers.get_withheld_count()),
         ]
     }
 
@@ -330,6 +332,7 @@ impl Engine {
             &mut statistics.running_read_us,
             &mut statistics.running_write_us,
             &mut statistics.delegated_us,
+            &mut statistics.withheld_write_us,
         ];
         for (sum, length) in sums.into_iter().zip(lengths) {
             *sum += length as u64 * (sample.0 - polled_at_us);

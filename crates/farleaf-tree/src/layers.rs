@@ -86,12 +86,8 @@ impl Layers {
             waiter,
             allocator.clone(),
         );
-        let delegator = Delegator::new(
-            context.clone(),
-            outbox.clone(),
-            locks.order.clone(),
-            admission.lockstep.clone(),
-        );
+        let delegator =
+            Delegator::new(context.clone(), outbox.clone(), locks.order.clone(), admission.clone());
         let responder = Responder::start(context.clone(), inbox.clone(), locks.order.clone());
         let balancer = Balancer {
             context: context.clone(),
@@ -173,6 +169,16 @@ impl Layers {
         self.admission.update_limits(self.responder.get_unanswered_count());
         self.inbox.flush();
         self.outbox.flush(context);
+    }
+
+    /// Starts the writes that have waited for their holders, for as long as `can_start` holds.
+    pub(crate) fn start_withheld_writes(&self, can_start: impl Fn() -> bool) {
+        self.writer.start_withheld_writes(can_start);
+    }
+
+    /// Returns the number of writes that wait for room in the window of their holder.
+    pub(crate) fn get_withheld_count(&self) -> usize {
+        self.writer.get_withheld_count()
     }
 
     /// Returns the number of operations of other workers that await an answer.

@@ -20,7 +20,6 @@ mod key;
 mod layers;
 mod link_queues;
 mod locks;
-mod lockstep;
 mod lost_ranges;
 mod maintenance;
 mod message;

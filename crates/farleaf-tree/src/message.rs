@@ -19,8 +19,6 @@ use crate::request::{MAX_KEY_BYTES, Span};
 
 /// No message is longer, so more bytes than this that do not decode are invalid.
 pub(crate) const MAX_MESSAGE_BYTES: usize = MAX_ENVELOPE_BYTES + MAX_KEY_BYTES + 64;
-/// The lateness of one tick is a sum over the writes that one sender has pending.
-const MAX_LATENESS_MS: u64 = u32::MAX as u64;
 
 /// The kinds of the requests that are not an [`Action`].
 const RELEASE: u8 = 2;
@@ -54,6 +52,8 @@ pub(crate) struct WorkerStatus {
     pub(crate) peak_delay: Duration,
     /// It has found a much faster worker, so holders take locks on its behalf.
     pub(crate) has_proxy: bool,
+    /// Further writes wait at it, for room in its window at this holder or for admission.
+    pub(crate) has_backlog: bool,
 }
 
 /// A message to a holder.
@@ -79,8 +79,6 @@ pub(crate) enum AnswerMessage {
     Tick {
         step: u64,
         needs_echo: bool,
-        /// The total lateness of the writes that were applied since the previous tick.
-        lateness_ms: u64,
     },
     /// The holder has the leaves of this span. It answers a [`RequestMessage::RangeQuery`].
     Range(Box<Span>),
@@ -135,9 +133,10 @@ impl<'a> RequestMessage<'a> {
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
-            Self::Status(WorkerStatus { served_rate, peak_delay, has_proxy }) => {
+            Self::Status(WorkerStatus { served_rate, peak_delay, has_proxy, has_backlog }) => {
                 let numbers = [served_rate.into(), peak_delay.as_millis() as u64];
-                push_numbers(stream, STATUS | u8::from(has_proxy) << 3, &numbers);
+                let flags = u8::from(has_proxy) << 3 | u8::from(has_backlog) << 4;
+                push_numbers(stream, STATUS | flags, &numbers);
             }
         }
     }
@@ -157,6 +156,7 @@ impl<'a> RequestMessage<'a> {
                 served_rate: take_number(stream)? as u32,
                 peak_delay: Duration::from_millis(take_number(stream)?),
                 has_proxy: has_bit(3),
+                has_backlog: has_bit(4),
             }),
             _ => Self::Operation(Action::decode(tag, stream)?),
         })
@@ -206,14 +206,13 @@ impl AnswerMessage {
     #[inline]
     pub(crate) fn is_valid(&self) -> bool {
         match self {
-            Self::Tick { lateness_ms, .. } => *lateness_ms <= MAX_LATENESS_MS,
             Self::Result { result: OperationResult::Declined(redirect), .. } => match redirect {
                 Redirect::Successor(successor) => is_valid_span(&successor.1),
                 Redirect::LockBelow(key) => key.len() <= MAX_FENCE_BYTES,
                 Redirect::Lock | Redirect::Retry => true,
             },
             Self::Range(span) => is_valid_span(span),
-            Self::Result { .. } => true,
+            Self::Result { .. } | Self::Tick { .. } => true,
         }
     }
 
@@ -227,9 +226,8 @@ impl AnswerMessage {
                 stream.push(RANGE);
                 push_span(stream, span);
             }
-            Self::Tick { step, needs_echo, lateness_ms } => {
-                let tag = TICK | u8::from(needs_echo) << 3 | u8::from(lateness_ms > 0) << 4;
-                push_numbers(stream, tag, &[step, lateness_ms][..1 + usize::from(lateness_ms > 0)]);
+            Self::Tick { step, needs_echo } => {
+                push_numbers(stream, TICK | u8::from(needs_echo) << 3, &[step]);
             }
         }
     }
@@ -243,9 +241,7 @@ impl AnswerMessage {
             if tag == RANGE {
                 return Some(Self::Range(Box::new(take_span(stream)?)));
             }
-            let step = take_number(stream)?;
-            let lateness_ms = if has_bit(4) { take_number(stream)? } else { 0 };
-            return Some(Self::Tick { step, needs_echo: has_bit(3), lateness_ms });
+            return Some(Self::Tick { step: take_number(stream)?, needs_echo: has_bit(3) });
         }
         let sequence_step = match tag >> 5 {
             LONG_STEP => take_signed(stream)?,

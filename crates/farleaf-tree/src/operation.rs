@@ -27,6 +27,8 @@ pub(crate) struct Sender {
     pub(crate) received_at: Cell<Timestamp>,
     /// Its delay, while that is much longer than that of this worker.
     pub(crate) slow_delay: Cell<Option<Duration>>,
+    /// It has reported a backlog, and is not slow.
+    pub(crate) has_backlog: Cell<bool>,
     /// Its requests were pending after this tick, except for the withdrawn ones.
     pub(crate) echo: Cell<u64>,
     /// It has withdrawn the requests before this sequence number.
@@ -36,8 +38,6 @@ pub(crate) struct Sender {
     pub(crate) last_tick: Cell<u64>,
     /// The tick whose echo was last requested.
     pub(crate) requested_tick: Cell<u64>,
-    /// The total lateness of its writes since the last tick.
-    pub(crate) lateness_ms: Cell<u64>,
 }
 
 /// The requests of another worker that one poll has received.

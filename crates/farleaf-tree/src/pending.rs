@@ -329,6 +329,10 @@ impl PendingTable {
         self.state.borrow_mut().resumed_writes.push(id);
     }
 
+    pub(crate) fn is_step(&self, id: RequestId) -> bool {
+        self.state.borrow().find(id).is_some_and(|pending| pending.is_step)
+    }
+
     #[inline]
     pub(crate) fn has_steps(&self) -> bool {
         !self.state.borrow().steps.is_empty()

@@ -27,7 +27,7 @@ pub struct Statistics {
     /// Sessions that ended by a failure or a change of the configuration.
     pub sessions_lost: u64,
     /// The sum of the times that reads have waited for admission. Its increase per microsecond is the
-    /// mean number of waiting reads, and the same holds for the next four fields.
+    /// mean number of waiting reads, and the same holds for the next five fields.
     pub waiting_read_us: u64,
     /// The sum of the times that writes have waited for admission.
     pub waiting_write_us: u64,
@@ -37,6 +37,8 @@ pub struct Statistics {
     pub running_write_us: u64,
     /// The sum of the times that operations of other workers have waited here for their answers.
     pub delegated_us: u64,
+    /// The sum of the times that writes have waited for room in the window of their holder.
+    pub withheld_write_us: u64,
     /// The sum of the times that splits of leaves have waited for their new nodes.
     pub split_wait_us: u64,
     /// The sum of the times from the writes of those nodes until the publication of their split is posted.

@@ -132,7 +132,7 @@ impl PhaseResult {
                 record.findings.stop_points.extend(generators.map(|generator| StopPoint {
                     generator,
                     unsent_from: step.event_start,
-                    unacknowledged: Vec::new(),
+                    unacknowledged: Default::default(),
                 }));
             }
         }

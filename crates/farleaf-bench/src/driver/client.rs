@@ -18,7 +18,7 @@ use tokio::task::yield_now;
 
 use super::Driver;
 use super::library::list_counters;
-use crate::record::Counters;
+use crate::counters::Counters;
 
 /// What the generator shares with its tasks.
 #[derive(Default)]

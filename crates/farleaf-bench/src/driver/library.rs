@@ -6,7 +6,7 @@ use anyhow::Result;
 use farleaf::{Completion, ConnectError, Metrics, Options, Request, Worker};
 
 use super::{Driver, EVENT_PREFIX, PURPOSE_PREFIXES};
-use crate::record::Counters;
+use crate::counters::Counters;
 
 /// Hundreds of processes may start together on a few cores.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(60);

@@ -12,8 +12,8 @@ use farleaf::{
 };
 
 use super::Driver;
+use crate::counters::Counters;
 use crate::hash::mix;
-use crate::record::Counters;
 
 /// A bug affects one of this many requests.
 const BUG_PERIOD: u64 = 7;

@@ -11,7 +11,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Token};
 
 use super::Driver;
-use crate::record::Counters;
+use crate::counters::Counters;
 
 const READ_BYTES: usize = 64 << 10;
 

@@ -15,9 +15,10 @@ use rustix::time::{ClockId, clock_gettime};
 use super::Generator;
 use super::samples::SampleBuffer;
 use super::table::Table;
+use crate::counters::subtract_counters;
 use crate::driver::{Driver, SERVED_COUNTER};
 use crate::pace::{Pace, Step, StepClock};
-use crate::record::{Counters, Record, SecondRecord};
+use crate::record::{Record, SecondRecord};
 use crate::request::{check_response, create_request};
 use crate::scenario::{EntryId, Kind, Operation, Scan, WriteId};
 use crate::trace::{Sample, TraceRecord};
@@ -184,13 +185,6 @@ pub(crate) fn get_process_cpu_seconds() -> f64 {
 fn get_cpu_seconds(clock: ClockId) -> f64 {
     let time = clock_gettime(clock);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-}
-
-fn subtract_counters(mut counters: Counters, baseline: &Counters) -> Counters {
-    for (name, count) in &mut counters {
-        *count = count.saturating_sub(baseline.get(name).copied().unwrap_or(0));
-    }
-    counters
 }
 
 impl<'a> StepRunner<'a> {

@@ -343,7 +343,9 @@ fn a_stopped_run_requires_exactly_its_acknowledged_writes() {
 
         let stops = record.unwrap().findings.stop_points;
         assert_eq!(stops.len(), 3);
-        assert!(stops.iter().all(|stop| stop.unsent_from < end && !stop.unacknowledged.is_empty()));
+        assert!(
+            stops.iter().all(|stop| stop.unsent_from < end && stop.unacknowledged.get_length() > 0)
+        );
         let count_errors = |plan: &Plan, command| {
             start_group(plan, 0, &map, None)
                 .execute(command)

@@ -5,6 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 use bytesize::ByteSize;
 
 use super::{FaultReport, PassReport, Report, StepReport};
+use crate::counters::join_counts;
 use crate::fault::FaultKind;
 use crate::trace::TraceTables;
 use crate::units::format_count;
@@ -37,11 +38,6 @@ impl Display for StepReport {
 
 fn write_field(output: &mut Formatter<'_>, name: &str, value: impl Display) -> Result {
     writeln!(output, "{name:<14}{value}")
-}
-
-fn join_counts<'a>(counts: impl Iterator<Item = (&'a String, &'a u64)>) -> String {
-    let counts = counts.map(|(name, &count)| format!("{name} {}", format_count(count as f64)));
-    counts.collect::<Vec<_>>().join(", ")
 }
 
 impl StepReport {

@@ -138,11 +138,6 @@ impl Outbox {
             && !self.is_former_peer(lease)
     }
 
-    /// Returns whether more requests wait for the ring to `lease` than two rounds of it take.
-    pub fn has_backlog(&self, lease: LeaseId) -> bool {
-        self.peers.borrow().get(&lease).is_some_and(|peer| peer.state.borrow().writer.has_backlog())
-    }
-
     fn is_former_peer(&self, lease: LeaseId) -> bool {
         self.former_peers.borrow().contains_key(&lease)
             && !self.session.fabric.has_bug(SeededBug("reopen-ended-stream"))

@@ -156,8 +156,6 @@ impl Network {
         }
         let Some(program) = &mut host.program else { return };
         let _span = tracing::info_span!("host", id = id.0, time = self.now.0).entered();
-        let work_end = host.processor.as_ref().map(|it| it.busy_until).unwrap_or_default();
-        host.fabric.add_idle_time(self.now - work_end.max(host.polls.0));
         host.polls = (self.now, if host.polls.0 == self.now { host.polls.1 + 1 } else { 1 });
         assert!(host.polls.1 < MAX_POLLS_PER_INSTANT, "{id:?} is in a busy loop");
         host.fabric.advance_time(host.clock.get_local_time(self.now));

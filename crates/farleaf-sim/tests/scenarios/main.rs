@@ -18,6 +18,7 @@ mod failover;
 mod fencing;
 mod forecasts;
 mod handoffs;
+mod holder_backlog;
 mod hot_keys;
 mod key_distributions;
 mod lagging_writers;

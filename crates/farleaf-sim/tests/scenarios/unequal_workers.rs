@@ -48,7 +48,7 @@ fn run_overload(
     run_step(peak_rate / 2.0, [Duration::ZERO, SECOND]);
     let costs =
         [run_step(peak_rate, [SECOND / 2, SECOND]), run_step(2.0 * peak_rate, [warmup, SECOND])];
-    RequiredEvent::new("worker_held_back").observe_network(&cluster.network);
+    RequiredEvent::new("tail_awaits_senders").observe_network(&cluster.network);
     runner.verify_and_close(&mut cluster).unwrap();
     costs
 }
@@ -72,9 +72,7 @@ fn unequal_workers_complete_90_percent_of_the_peak_in_an_overload() {
     check_overload(&costs, FEW_DEPOTS.peak_rate);
 }
 
-/// A known issue: journal/bug-overload-misdirects-reads.md. The rate and the failures meet their limits.
 #[test]
-#[should_panic(expected = "the overload adds too many bytes")]
 fn unequal_workers_meet_those_limits_with_many_depots() {
     check_overload(&run_overload(MANY_DEPOTS, [300, 18], 4 * SECOND), MANY_DEPOTS.peak_rate);
 }

@@ -1,7 +1,6 @@
 //! The sending side of delegation. Operations that need another route are returned to the caller.
 
 use std::cell::{Cell, RefCell};
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,33 +9,35 @@ use farleaf_pool::{Outbox, PeerEnd};
 use rustc_hash::FxHashMap;
 
 use super::hints::{Destination, Hints};
-use super::peer::{Peer, Sent};
-use crate::action::Action;
+use super::peer::{Delegated, Peer};
+use super::withheld::WithheldWrites;
+use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
-use crate::lockstep::Lockstep;
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{
     Operation, OperationResult, Origin, Redirect, RetryCause, complete_request,
 };
-use crate::pending::RequestId;
 use crate::request::{Bytes, Cause, Span};
 use crate::write_order::WriteOrder;
 
-/// Writes are withheld from a holder while its unanswered requests have this length, which fills two commits.
-const MAX_UNANSWERED_BYTES: usize = 2 << 20;
-/// The same if its ring is far behind.
+/// A holder declines the operations that return a value while this many bytes of its answers wait for their ring.
 pub(super) const MAX_BACKLOG_BYTES: usize = 128 << 10;
-/// The same for the answers that those requests probably get, which fills two of the largest rings.
+/// Writes are withheld from a holder while the answers that it probably owes have this length, which fills two of
+/// the largest rings.
 pub(super) const MAX_EXPECTED_BYTES: usize = 512 << 10;
 
 pub(crate) struct Delegator {
     context: Rc<Context>,
-    outbox: Rc<Outbox>,
-    order: Rc<WriteOrder>,
-    lockstep: Rc<Lockstep>,
+    pub(super) admission: Rc<Admission>,
+    pub(super) outbox: Rc<Outbox>,
+    pub(super) order: Rc<WriteOrder>,
     pub(super) hints: RefCell<Hints>,
-    peers: RefCell<FxHashMap<LeaseId, Peer>>,
+    pub(super) peers: RefCell<FxHashMap<LeaseId, Peer>>,
+    /// By holder. Each is in `peers`.
+    pub(super) withheld: RefCell<FxHashMap<LeaseId, WithheldWrites>>,
+    /// The writes whose holder has failed or lost their hint. They get a new route once they are admitted.
+    pub(super) released: RefCell<WithheldWrites>,
     pub(super) status: Cell<WorkerStatus>,
 }
 
@@ -47,10 +48,20 @@ impl Delegator {
         context: Rc<Context>,
         outbox: Rc<Outbox>,
         order: Rc<WriteOrder>,
-        lockstep: Rc<Lockstep>,
+        admission: Rc<Admission>,
     ) -> Rc<Self> {
-        let (hints, peers, status) = Default::default();
-        Rc::new(Self { context, outbox, order, lockstep, hints, peers, status })
+        let (hints, peers, withheld, released, status) = Default::default();
+        Rc::new(Self {
+            context,
+            admission,
+            outbox,
+            order,
+            hints,
+            peers,
+            withheld,
+            released,
+            status,
+        })
     }
 
     pub(crate) fn can_delegate_to(&self, holder: LeaseId) -> bool {
@@ -120,75 +131,6 @@ impl Delegator {
         }
     }
 
-    /// Returns whether further writes to `holder` must wait here. A request cannot leave its stream when it
-    /// times out, so it would delay all later ones.
-    #[inline]
-    fn has_backlog(&self, holder: LeaseId, peer: &Peer) -> bool {
-        peer.get_unanswered_count() * peer.estimate_answer_length() >= MAX_EXPECTED_BYTES as u64
-            || (peer.unanswered_bytes >= MAX_BACKLOG_BYTES
-                && (peer.unanswered_bytes >= MAX_UNANSWERED_BYTES
-                    || self.outbox.has_backlog(holder)))
-    }
-
-    /// Sends a new write straight from its request. Returns `false` if it must be withheld.
-    #[inline]
-    pub(crate) fn send_request(
-        &self,
-        Destination { holder, is_redirected }: Destination,
-        id: RequestId,
-    ) -> bool {
-        let (pending, mut peers) = (&self.worker.pending, self.peers.borrow_mut());
-        let peer = peers.entry(holder).or_default();
-        if peer.is_stalled(&self.session) || self.has_backlog(holder, peer) {
-            return false;
-        }
-        if pending.set_may_have_applied(id, true)
-            && let Some(write) = pending.get_write(id)
-        {
-            let offsets = self.send_message(holder, peer, |it| {
-                Action::Write(write.to_ref()).encode(it, is_redirected)
-            });
-            peer.add_sent(Sent::Request(id), offsets, self.fabric.get_time());
-        }
-        true
-    }
-
-    /// Sends an operation of this worker, or withholds a write while the holder is stalled or has a backlog.
-    pub(crate) fn send_operation(
-        &self,
-        Destination { holder, is_redirected }: Destination,
-        operation: Operation,
-    ) {
-        debug_assert!(!operation.is_remote(), "a holder never forwards");
-        let mut peers = self.peers.borrow_mut();
-        let peer = peers.entry(holder).or_default();
-        if (peer.is_stalled(&self.session) || self.has_backlog(holder, peer))
-            && operation.is_write()
-        {
-            peer.withheld.push(operation);
-        } else if operation.set_may_apply(self, true) {
-            let offsets = self
-                .send_message(holder, peer, |it| operation.get_action().encode(it, is_redirected));
-            peer.add_sent(Sent::Operation(Box::new(operation)), offsets, self.fabric.get_time());
-        }
-    }
-
-    /// Sends an operation, and returns the stream offsets of it and of the updates before it.
-    #[inline]
-    fn send_message(
-        &self,
-        holder: LeaseId,
-        peer: &mut Peer,
-
-        encode: impl FnOnce(&mut Vec<u8>),
-    ) -> Range<u64> {
-        self.update_statistics(|statistics| statistics.delegated_sent += 1);
-        self.outbox.send_request(holder, peer.estimate_answer_length(), |stream| {
-            peer.encode_updates(stream, self.status.get());
-            encode(stream);
-        })
-    }
-
     /// Completes the operations whose answers have arrived, and adds those that need a new route to
     /// `retries`.
     pub(crate) fn receive_answers(&self, retries: &mut Vec<Operation>) {
@@ -198,14 +140,12 @@ impl Delegator {
             let initial_count = peer.get_unanswered_count();
             let (consumed_count, needs_echo) = self.handle_answers(holder, peer, bytes, retries);
             echo_requesters.extend(needs_echo.then_some(holder));
-            // An answer may have named a successor.
-            retries.append(&mut peer.withheld);
             peer.record_answers(consumed_count, initial_count - peer.get_unanswered_count());
+            peer.update_window(self.fabric.get_time(), self.admission.get_lock_cache_time());
             (consumed_count, peer.get_unanswered_count() * peer.estimate_answer_length())
         });
         for holder in echo_requesters {
-            let peer = peers.entry(holder).or_default();
-            self.outbox.send_request(holder, 0, |it| peer.encode_updates(it, self.status.get()));
+            self.send_updates(holder, peers.entry(holder).or_default());
         }
     }
 
@@ -220,8 +160,7 @@ impl Delegator {
         let (mut rest, mut consumed_count, mut is_echo_requested) = (bytes, 0, false);
         while let Some(message) = AnswerMessage::decode(&mut rest) {
             match Some(message).filter(AnswerMessage::is_valid) {
-                Some(AnswerMessage::Tick { step, needs_echo, lateness_ms }) => {
-                    self.lockstep.record_lateness(lateness_ms);
+                Some(AnswerMessage::Tick { step, needs_echo }) => {
                     peer.unechoed_count = peer.unechoed_count.saturating_add(step);
                     is_echo_requested |= needs_echo;
                 }
@@ -253,26 +192,28 @@ impl Delegator {
     fn handle_result(
         &self,
         holder: LeaseId,
-        sent: Sent,
+        sent: Delegated,
         result: OperationResult,
     ) -> Option<Operation> {
-        if let OperationResult::Written { .. } | OperationResult::Sum(_) = result {
-            self.lockstep.record_answer();
-        }
         match (sent, result) {
             (sent, OperationResult::Declined(redirect)) => {
                 return self.handle_decline(holder, sent, redirect);
             }
-            (Sent::Request(id), result) => complete_request(self, id, result),
-            (Sent::Operation(operation), result) => operation.complete_locally(self, result),
+            (Delegated::Request(id), result) => complete_request(self, id, result),
+            (Delegated::Operation(operation), result) => operation.complete_locally(self, result),
         }
         None
     }
 
     /// Returns the operation of `sent`, unless its request has timed out.
     #[cold]
-    fn handle_decline(&self, holder: LeaseId, sent: Sent, redirect: Redirect) -> Option<Operation> {
-        let operation = self.restore_operation(sent)?;
+    fn handle_decline(
+        &self,
+        holder: LeaseId,
+        sent: Delegated,
+        redirect: Redirect,
+    ) -> Option<Operation> {
+        let operation = sent.into_operation(self, &self.order)?;
         let (probe, mut hints) = (operation.get_probe(), self.hints.borrow_mut());
         match redirect {
             Redirect::Retry => {}
@@ -291,13 +232,6 @@ impl Delegator {
         Some(operation)
     }
 
-    fn restore_operation(&self, sent: Sent) -> Option<Operation> {
-        match sent {
-            Sent::Request(id) => Operation::for_request(self, id, &self.order),
-            Sent::Operation(operation) => Some(*operation),
-        }
-    }
-
     /// Waits until a holder has been fenced. Fails the writes that it may have applied, and returns
     /// the other operations.
     pub(crate) async fn wait_for_failed_holder(&self) -> Vec<Operation> {
@@ -309,7 +243,7 @@ impl Delegator {
         self.hints.borrow_mut().remove_holder(holder);
         self.worker.proxy.update(|proxy| proxy.filter(|&proxy| proxy != holder));
         for (sent, end_offset) in peer.take_unanswered() {
-            let Some(operation) = self.restore_operation(sent) else { continue };
+            let Some(operation) = sent.into_operation(self, &self.order) else { continue };
             match *operation.get_origin() {
                 // A request that was consumed only in part has had no visible effect.
                 Origin::Request(id) if end_offset <= consumed_offset => {
@@ -323,29 +257,17 @@ impl Delegator {
                 }
             }
         }
-        retries.append(&mut peer.withheld);
-        retries
-    }
-
-    /// Returns the withheld writes, and forgets their stalled holders. One that is slow or has a broken route may
-    /// have unlocked its leaves long before its answers arrive.
-    pub(crate) fn take_withheld(&self) -> Vec<Operation> {
-        let mut operations = Vec::new();
-        for (&holder, peer) in
-            self.peers.borrow_mut().iter_mut().filter(|(_, peer)| !peer.withheld.is_empty())
-        {
-            if peer.is_stalled(&self.session) || !self.has_backlog(holder, peer) {
-                self.fabric.count_event("holder_stalled");
-                self.hints.borrow_mut().remove_stalled_holder(holder, self.fabric.get_time());
-            }
-            operations.append(&mut peer.withheld);
+        if let Some(mut writes) = self.withheld.borrow_mut().remove(&holder) {
+            writes.move_writes(&mut self.released.borrow_mut(), |_, _| true);
         }
-        operations
+        retries
     }
 
     /// Withdraws the requests that have timed out. It must run before any further echo is sent.
     pub(crate) fn withdraw_timed_out(&self) {
         let pending = &self.worker.pending;
+        self.released.borrow_mut().drop_failed_writes(pending);
+        self.withheld.borrow_mut().values_mut().for_each(|it| it.drop_failed_writes(pending));
         for (&holder, peer) in self.peers.borrow_mut().iter_mut() {
             if let Some(end) = peer.withdraw_requests(|id| pending.is_pending(id))
                 && !self.fabric.has_bug(SeededBug("echo-without-withdrawal"))

@@ -4,6 +4,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `delegator`, `peer`, `hints` | The operations that this worker sends, and where to |
+//! | `sending`, `withheld` | The writes that wait for room in the window of their holder |
 //! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
 //! | `superseding` | The puts of slow senders, whose echoes are too late for a hot key |
 //! | `handoff` | Which worker should hold a hot range |
@@ -22,7 +23,9 @@ mod proxy;
 mod responder;
 mod resumption;
 mod revocation;
+mod sending;
 mod superseding;
+mod withheld;
 
 pub(crate) use self::delegator::Delegator;
 pub(crate) use self::handoff::Balancer;
@@ -33,3 +36,4 @@ pub(crate) use self::proxy::ProxySelector;
 pub(crate) use self::responder::{RemoteRequest, Responder};
 pub(crate) use self::revocation::HolderMonitor;
 pub(crate) use self::superseding::is_overwrite;
+pub(crate) use self::withheld::WithheldWrites;

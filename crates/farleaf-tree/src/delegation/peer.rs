@@ -1,5 +1,6 @@
 //! The operations that await the answers of one holder.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -7,21 +8,47 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 use farleaf_pool::Session;
 
+use super::delegator::MAX_EXPECTED_BYTES;
 use crate::action::Action;
+use crate::context::Context;
 use crate::format::block::Block;
 use crate::message::{RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Rejection};
 use crate::pending::RequestId;
+use crate::write_order::WriteOrder;
 
-/// An operation that awaits its answer.
-pub(super) enum Sent {
+/// The window of a holder fills at most two commits.
+const MAX_WINDOW_BYTES: usize = 2 << 20;
+
+/// An operation for a holder.
+pub(crate) enum Delegated {
     /// The first attempt of a write, which the table of pending requests holds anyway.
     Request(RequestId),
     Operation(Box<Operation>),
 }
 
-impl Sent {
-    fn get_request_id(&self) -> Option<RequestId> {
+impl From<Operation> for Delegated {
+    fn from(operation: Operation) -> Self {
+        let flags = [&operation.is_direct, &operation.is_suspect, &operation.was_parked];
+        let is_first_attempt =
+            operation.retry_count.get() == 0 && !flags.into_iter().any(Cell::get);
+        match *operation.get_origin() {
+            Origin::Request(id) if is_first_attempt && operation.is_write() => Self::Request(id),
+            _ => Self::Operation(Box::new(operation)),
+        }
+    }
+}
+
+impl Delegated {
+    /// Returns the operation, unless its request has timed out. A new one has the current stamp of `order`.
+    pub(crate) fn into_operation(self, context: &Context, order: &WriteOrder) -> Option<Operation> {
+        match self {
+            Self::Request(id) => Operation::for_request(context, id, order),
+            Self::Operation(operation) => Some(*operation),
+        }
+    }
+
+    pub(super) fn get_request_id(&self) -> Option<RequestId> {
         match self {
             Self::Request(id) => Some(*id),
             Self::Operation(operation) => match *operation.get_origin() {
@@ -57,7 +84,7 @@ impl Sent {
 }
 
 struct SentOperation {
-    sent: Sent,
+    sent: Delegated,
     end_offset: u64,
     byte_count: u32,
     sent_at: Timestamp,
@@ -67,8 +94,7 @@ struct SentOperation {
 pub(super) struct Peer {
     /// Operations sent from `first_sequence` on. Answered ones are `None`, and the first is not.
     sent: VecDeque<Option<SentOperation>>,
-    /// Writes that wait while the peer is stalled or has a backlog. If it fails, their outcome is still known.
-    pub(super) withheld: Vec<Operation>,
+    pub(super) has_withheld_writes: bool,
     first_sequence: u64,
     last_answered: u64,
     /// The operations before this sequence number have been withdrawn.
@@ -78,7 +104,12 @@ pub(super) struct Peer {
     latency: Duration,
     unanswered_count: u64,
     /// The total length of the requests that have no answer.
-    pub(super) unanswered_bytes: usize,
+    unanswered_bytes: usize,
+    /// The same for those that were answered since `window_updated_at`.
+    answered_bytes: usize,
+    /// By how much the window exceeds its minimum.
+    window_growth_bytes: f32,
+    window_updated_at: Timestamp,
     /// A moving average of the bytes per answer.
     answer_length: f32,
     /// The ticks that have arrived since the last echo.
@@ -101,7 +132,7 @@ impl Peer {
 
     /// Adds an operation whose request is at `offsets` of the stream to the peer.
     #[inline]
-    pub(super) fn add_sent(&mut self, sent: Sent, offsets: Range<u64>, sent_at: Timestamp) {
+    pub(super) fn add_sent(&mut self, sent: Delegated, offsets: Range<u64>, sent_at: Timestamp) {
         let (end_offset, byte_count) = (offsets.end, (offsets.end - offsets.start) as u32);
         self.unanswered_bytes += byte_count as usize;
         self.unanswered_count += 1;
@@ -116,7 +147,7 @@ impl Peer {
         sequence_step: i64,
         result: &OperationResult,
         session: &Session,
-    ) -> Option<Sent> {
+    ) -> Option<Delegated> {
         let sequence = self.last_answered.wrapping_add_signed(sequence_step);
         let index = sequence.wrapping_sub(self.first_sequence) as usize;
         let SentOperation { sent, byte_count, sent_at, .. } =
@@ -124,6 +155,7 @@ impl Peer {
         self.last_answered = sequence;
         self.unanswered_count -= 1;
         self.unanswered_bytes -= byte_count as usize;
+        self.answered_bytes += byte_count as usize;
         if index == 0 {
             let now = session.fabric.get_time();
             (self.answered_at, self.latency) = (now, now - sent_at);
@@ -145,6 +177,26 @@ impl Peer {
 
     pub(super) fn list_unanswered_requests(&self) -> impl Iterator<Item = RequestId> {
         self.sent.iter().flatten().filter_map(|operation| operation.sent.get_request_id())
+    }
+
+    /// Adds the requests that have been answered since the last call to the window. Earlier ones count less, by a
+    /// factor of e for each `target_latency`, and so do those that have taken longer than that.
+    pub(super) fn update_window(&mut self, now: Timestamp, target_latency: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.window_updated_at, now);
+        let weight = target_latency.div_duration_f32(self.latency).min(1.0);
+        self.window_growth_bytes *= (-elapsed.div_duration_f32(target_latency)).exp();
+        self.window_growth_bytes += std::mem::take(&mut self.answered_bytes) as f32 * weight;
+    }
+
+    /// Returns whether a further write may be sent. The window is `min_window_bytes`, plus the requests that the
+    /// holder has answered recently. So its queue is as long as it can commit in a few cycles, whatever its speed.
+    #[inline]
+    pub(super) fn has_room(&self, session: &Session, min_window_bytes: usize) -> bool {
+        let window_bytes =
+            MAX_WINDOW_BYTES.min(min_window_bytes + self.window_growth_bytes as usize);
+        self.unanswered_bytes < window_bytes
+            && self.unanswered_count * self.estimate_answer_length() < MAX_EXPECTED_BYTES as u64
+            && !self.is_stalled(session)
     }
 
     /// Records that `byte_count` bytes have brought `answer_count` answers.
@@ -180,7 +232,7 @@ impl Peer {
     }
 
     /// Removes the operations that have no answer, and returns them with the stream offsets of their ends.
-    pub(super) fn take_unanswered(&mut self) -> impl Iterator<Item = (Sent, u64)> {
+    pub(super) fn take_unanswered(&mut self) -> impl Iterator<Item = (Delegated, u64)> {
         self.sent.drain(..).flatten().map(|operation| (operation.sent, operation.end_offset))
     }
 

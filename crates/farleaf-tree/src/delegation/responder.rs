@@ -100,6 +100,7 @@ impl Responder {
                 RequestMessage::Withdrawal(end) => sender.first_sequence.set(end),
                 RequestMessage::Status(status) => {
                     client.status = status;
+                    sender.has_backlog.set(status.has_backlog && !self.is_slow(&status));
                     sender.slow_delay.set(self.is_slow(&status).then_some(status.peak_delay));
                 }
             }
@@ -128,7 +129,7 @@ impl Responder {
             has_ended,
             received_at: Cell::default(),
             slow_delay: Cell::default(),
-            lateness_ms: Cell::default(),
+            has_backlog: Cell::default(),
             echo,
             first_sequence,
             last_answered,
@@ -155,6 +156,18 @@ impl Responder {
     pub(super) fn is_slow(&self, status: &WorkerStatus) -> bool {
         let own_delay = get_longest(self.worker.delays.get_peak());
         status.has_proxy || status.peak_delay > MIN_SLOW_DELAY.max(own_delay * SLOW_FACTOR)
+    }
+
+    /// Returns whether the sender with `slot` is live and [has a backlog](Sender::has_backlog).
+    pub(crate) fn has_backlog(&self, slot: u32) -> bool {
+        let clients = self.clients.borrow();
+        let client = clients.get(slot as usize).and_then(Option::as_ref);
+        client.is_some_and(|it| it.sender.has_backlog.get() && !it.sender.has_ended.get())
+    }
+
+    pub(crate) fn has_any_backlog(&self) -> bool {
+        let slot_count = self.clients.borrow().len() as u32;
+        (0..slot_count).any(|slot| self.has_backlog(slot))
     }
 
     /// Returns the workers that have sent any message.
@@ -226,12 +239,8 @@ impl Responder {
 
     fn encode_tick(&self, sender: &Sender, stream: &mut Vec<u8>, needs_echo: bool) {
         let tick = self.order.advance_tick();
-        AnswerMessage::Tick {
-            step: tick - sender.last_tick.replace(tick),
-            needs_echo,
-            lateness_ms: sender.lateness_ms.take(),
-        }
-        .encode(stream);
+        AnswerMessage::Tick { step: tick - sender.last_tick.replace(tick), needs_echo }
+            .encode(stream);
     }
 
     /// Returns whether `operation` is remote and must no longer be applied: its sender has ended or

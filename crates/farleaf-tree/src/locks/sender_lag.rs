@@ -11,10 +11,16 @@ use farleaf_fabric::Timestamp;
 pub(super) const MAX_LAG: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy)]
-struct Writer {
+pub(crate) struct Writer {
     /// The position of its latest write, and the time of that.
-    position: Timestamp,
-    written_at: Timestamp,
+    pub(crate) position: Timestamp,
+    pub(crate) written_at: Timestamp,
+}
+
+impl Writer {
+    fn is_recent(self, now: Timestamp) -> bool {
+        now < self.written_at + MAX_LAG
+    }
 }
 
 #[derive(Default)]
@@ -40,12 +46,17 @@ impl SenderLag {
         !self.senders.is_empty()
     }
 
+    /// Returns the other workers that have written recently, each after its slot.
+    pub(crate) fn list_senders(&self, now: Timestamp) -> impl Iterator<Item = (u32, Writer)> {
+        let senders = (0..).zip(&self.senders).filter_map(|(slot, it)| Some((slot, (*it)?)));
+        senders.filter(move |(_, writer)| writer.is_recent(now))
+    }
+
     /// Returns the positions of the last and of the first writer, unless no other worker has written recently.
     pub(crate) fn find_positions(&self, now: Timestamp) -> Option<[Timestamp; 2]> {
-        let is_recent = |writer: &&Writer| now < writer.written_at + MAX_LAG;
-        let mut senders = self.senders.iter().flatten().filter(is_recent);
+        let mut senders = self.list_senders(now).map(|(_, writer)| writer);
         let first = senders.next()?.position;
-        let others = senders.chain(self.local.iter().filter(is_recent));
+        let others = senders.chain(self.local.filter(|it| it.is_recent(now)));
         Some(others.fold([first; 2], |[min, max], it| [min.min(it.position), max.max(it.position)]))
     }
 

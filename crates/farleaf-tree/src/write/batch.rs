@@ -15,7 +15,7 @@ use crate::entries::Edit;
 use crate::format::image::Difference;
 use crate::format::split::SplitHint;
 use crate::locks::{Guard, HotRange};
-use crate::operation::{Operation, Sender};
+use crate::operation::Operation;
 use crate::structure::{Change, PostedCommit, Structure};
 
 /// Operations that have been evaluated, and their results.
@@ -94,16 +94,12 @@ impl BatchCommitter {
     #[inline]
     fn record_senders(&self, guard: &Guard, operations: &[Operation]) -> usize {
         let (now, state) = (self.fabric.get_time(), guard.get_state());
-        let lateness_ms = state.is_cached(now).then(|| state.get_lateness(now).as_millis() as u64);
         let (range, position) = (state.hot_range.borrow(), state.get_position(now));
         let mut lag = range.as_ref().map(|range| range.lag.borrow_mut()).zip(position);
         let mut remote_count = 0;
         for operation in operations {
             let sender = operation.get_remote().map(|remote| &*remote.sender);
             remote_count += usize::from(sender.is_some());
-            if let Some(lateness_ms) = lateness_ms {
-                self.record_lateness(sender, lateness_ms);
-            }
             if let Some((lag, position)) = lag.as_mut().filter(|_| operation.is_write()) {
                 lag.record_write(sender.map(|sender| sender.slot), *position, now);
             }
@@ -234,19 +230,6 @@ impl BatchCommitter {
     pub(super) fn deliver_results(&self, Batch { operations, mut results, .. }: Batch) {
         for operation in operations {
             results.deliver_result(&self.responder, operation);
-        }
-    }
-
-    /// Tells the [`Lockstep`](crate::lockstep::Lockstep) of `sender`, or else of this worker, how late a write is.
-    #[inline]
-    fn record_lateness(&self, sender: Option<&Sender>, lateness_ms: u64) {
-        let lockstep = &self.structure.admission.lockstep;
-        match sender {
-            Some(sender) => sender.lateness_ms.update(|sum| sum + lateness_ms),
-            None => {
-                lockstep.record_answer();
-                lockstep.record_lateness(lateness_ms);
-            }
         }
     }
 

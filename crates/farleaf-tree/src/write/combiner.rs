@@ -35,7 +35,7 @@ const PREFETCHED_OPERATION_COUNT: usize = 6;
 pub(super) struct Turn {
     /// When its operations left the queue.
     taken_at: Timestamp,
-    /// The cycle in which it has taken the whole queue, if it has.
+    /// The cycle in which it has taken all that was due, if it has.
     cycle: Option<u64>,
 }
 
@@ -105,11 +105,16 @@ impl Combiner {
             && state.is_cached(self.fabric.get_time())
             && !self.structure.admission.get_commit_cycle().is_zero()
         {
-            self.committer.inbox.expect_requests();
-            return self.due_leaves.borrow_mut().push(state);
+            return self.schedule_for_next_cycle(state);
         }
         self.ready_leaves.borrow_mut().push(state);
         self.wake_task();
+    }
+
+    #[inline]
+    fn schedule_for_next_cycle(&self, state: Rc<NodeLockState>) {
+        self.committer.inbox.expect_requests();
+        self.due_leaves.borrow_mut().push(state);
     }
 
     /// Starts the commits of the contended leaves.
@@ -194,6 +199,11 @@ impl Combiner {
     /// Starts one commit for the queue of `guard`, whose leaf is writable if that has a write.
     fn commit_queue(self: &Rc<Self>, mut guard: Guard) {
         let (mut operations, turn) = self.take_batch(&guard);
+        if operations.is_empty() && !self.queues.is_empty(guard.get_state()) {
+            self.fabric.count_event("tail_awaits_senders");
+            self.structure.locks.cache_lock(guard.get_state(), Duration::ZERO);
+            return self.schedule_for_next_cycle(guard.get_state().clone());
+        }
         operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
         self.cache_if_contended(&mut guard, &operations);
         if needs_transfer(&guard, &operations) {
@@ -228,14 +238,18 @@ impl Combiner {
     #[inline]
     fn take_batch(&self, guard: &Guard) -> (Vec<Operation>, Turn) {
         let state = guard.get_state();
-        self.queues.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
+        self.queues.with_queue(state, |queue| {
+            let LeafQueue { operations, failed_attempt, watermark, .. } = queue;
             *failed_attempt = None;
             self.queues.sort_applicable(guard, operations);
-            let later = operations.split_off(self.count_admitted(operations));
-            let is_complete = later.is_empty();
-            let batch = std::mem::replace(operations, later);
-            let cycle = is_complete.then(|| self.cycle_count.get());
-            (batch, Turn { taken_at: self.fabric.get_time(), cycle })
+            let layers = (&*self.committer.responder, &*self.structure.locks.order);
+            let mut later = watermark.take_later_operations(layers, state, operations);
+            let admitted_count = self.count_admitted(operations);
+            let cycle = (admitted_count == operations.len()).then(|| self.cycle_count.get());
+            if cycle.is_none() {
+                later.splice(..0, operations.drain(admitted_count..));
+            }
+            (std::mem::replace(operations, later), Turn { taken_at: self.fabric.get_time(), cycle })
         })
     }
 
@@ -292,7 +306,7 @@ impl Combiner {
     }
 
     /// Schedules the next commit of a leaf, if it has operations. They wait for the next cycle only if `turn`
-    /// has taken the whole queue in this one.
+    /// has taken all that was due in this one.
     #[inline]
     fn end_turn(&self, state: Rc<NodeLockState>, turn: Option<Turn>) {
         if !self.queues.remove_if_empty(&state) {

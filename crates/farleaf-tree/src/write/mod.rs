@@ -13,6 +13,7 @@
 //! | `router`, `rerouting` | The first route of an operation, and the later ones |
 //! | `serving`, `holder_reads` | The requests of other workers, and the reads that need a lock |
 //! | `queues`, `sorting`, `combiner` | The operations that wait for each leaf, their order, and the start of their commits |
+//! | `watermark` | How far a tail may advance while its senders have a backlog |
 //! | `locking`, `contention` | Locking a leaf or finding its holder, and predicting which it will be |
 //! | `lookahead` | Locking the leaves that ascending writes will reach next |
 //! | `large_values`, `evaluation`, `mutation`, `results` | The results and the changes of a batch |
@@ -37,6 +38,7 @@ mod results;
 mod router;
 mod serving;
 mod sorting;
+mod watermark;
 
 pub(crate) use self::mutation::apply_mutation;
 pub use self::mutation::parse_integer;

@@ -9,6 +9,7 @@ use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
 use super::sorting::sort_operations;
+use super::watermark::Watermark;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::Responder;
 use crate::locks::{Guard, LockTable, NodeLockState};
@@ -23,6 +24,7 @@ pub(super) struct LeafQueue {
     pub(super) failed_attempt: Option<(u64, Ticket)>,
     /// The left link of the leaf, while the queue waits for a shard.
     pub(super) link: Option<LeftLink>,
+    pub(super) watermark: Watermark,
 }
 
 pub(super) struct LeafQueues {
@@ -57,6 +59,13 @@ impl LeafQueues {
         self.locks.set_reserved(state, true);
         self.queues.borrow_mut().entry(state.pointer).or_default().operations.extend(operations);
         is_new
+    }
+
+    /// As [`Watermark::admit_local_write`], for the queue of `state` if there is one.
+    #[inline]
+    pub(super) fn admit_local_write(&self, state: &NodeLockState, is_oldest: bool) -> bool {
+        !state.is_reserved.get()
+            || self.with_queue(state, |queue| queue.watermark.admit_local_write(is_oldest))
     }
 
     /// Removes the queue of `state` if it is empty, and returns whether it was.

@@ -79,7 +79,7 @@ impl Writer {
         loop {
             self.session.sleep_coarsely(REVISIT_INTERVAL).await;
             self.combiner.queues.prune_queues();
-            self.delegator.take_withheld().into_iter().for_each(|it| self.retry_operation(it));
+            self.delegator.forget_stalled_holders();
         }
     }
 

@@ -12,7 +12,7 @@ use super::batch::BatchCommitter;
 use super::block::BlockWriter;
 use super::combiner::Combiner;
 use crate::context::{Context, deref_to_context};
-use crate::delegation::{Delegator, ParkedWrites, Responder};
+use crate::delegation::{Delegator, ParkedWrites, Responder, WithheldWrites};
 use crate::key::Probe;
 use crate::locks::{LockTable, NodeLockState};
 use crate::operation::{Operation, Redirect, Sender};
@@ -34,6 +34,8 @@ pub(crate) struct Writer {
     pub(super) combiner: Rc<Combiner>,
     block_writer: BlockWriter,
     retries: RefCell<Vec<Operation>>,
+    /// The writes that wait for room in the queue of a tail of this worker.
+    local_writes: RefCell<WithheldWrites>,
     pub(super) is_polling: Cell<bool>,
     pub(super) is_stopped: Cell<bool>,
     pub(super) polled: Notify,
@@ -67,6 +69,7 @@ impl Writer {
             delegator,
             responder,
             retries: RefCell::default(),
+            local_writes: RefCell::default(),
             is_polling: Cell::default(),
             is_stopped: Cell::default(),
             polled: Notify::default(),
@@ -92,12 +95,36 @@ impl Writer {
             return self.block_writer.enqueue_write(id);
         }
         drop(write);
-        if holder.is_some_and(|holder| self.delegator.send_request(holder, id)) {
+        if let Some(holder) = holder {
+            self.delegator.send_request(holder, id);
             // The holder may make this worker its successor.
             self.inbox.expect_contention();
         } else {
             self.route_request(id);
         }
+    }
+
+    /// Starts the withheld writes whose holders have room, for as long as `can_start` holds.
+    pub(crate) fn start_withheld_writes(self: &Rc<Self>, can_start: impl Fn() -> bool) {
+        let (pending, mut retries) = (&self.worker.pending, self.retries.borrow_mut());
+        self.delegator.start_withheld_writes(&can_start, &mut retries);
+        let find_leaf = |id| self.locks.find_held_leaf(Probe::at(&pending.get_write(id)?.key));
+        let is_admitted = |id| {
+            can_start()
+                && find_leaf(id).is_none_or(|it| self.combiner.queues.admit_local_write(&it, true))
+        };
+        while let Some(write) = self.local_writes.borrow_mut().pop_write(pending, is_admitted) {
+            let Some(operation) = write.into_operation(self, &self.locks.order) else { continue };
+            match self.locks.find_held_leaf(operation.get_probe()) {
+                Some(state) => self.combiner.enqueue_operations(&state, [operation]),
+                None => retries.push(operation),
+            }
+        }
+        retries.drain(..).for_each(|operation| self.retry_operation(operation));
+    }
+
+    pub(crate) fn get_withheld_count(&self) -> usize {
+        self.delegator.get_withheld_count() + self.local_writes.borrow().get_length()
     }
 
     /// Starts the writes to cold leaves for which there is room.
@@ -129,6 +156,7 @@ impl Writer {
     /// Forgets the requests that have timed out. It must follow at once when one has.
     pub(crate) fn drop_timed_out_writes(&self) {
         self.delegator.withdraw_timed_out();
+        self.local_writes.borrow_mut().drop_failed_writes(&self.worker.pending);
         self.combiner.queues.prune_queues();
     }
 
@@ -236,6 +264,13 @@ impl Writer {
         {
             self.responder.decline_operation(operation, Redirect::Lock);
             return self.locks.release_if_unused(state);
+        }
+        if !operation.is_remote() && operation.is_write() {
+            let mut local_writes = self.local_writes.borrow_mut();
+            if !self.combiner.queues.admit_local_write(state, local_writes.is_empty()) {
+                self.fabric.count_event("write_withheld");
+                return local_writes.push_write(operation.into(), &self.worker.pending);
+            }
         }
         self.combiner.enqueue_operations(state, [operation]);
     }

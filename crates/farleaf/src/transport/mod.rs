@@ -125,9 +125,7 @@ impl Driver {
         if is_late || self.run_and_send(&mut poll_tasks) {
             self.poller.collect_events()?;
         } else {
-            let started_at = self.poller.read_clock();
             self.wait_for_events(timeout.map(|timeout| now + timeout))?;
-            self.fabric.add_idle_time(self.poller.read_clock() - started_at);
         }
         self.poller.signal.end_wait();
         self.receive_replies();

@@ -1,0 +1,88 @@
+//! The holder of the largest depot falls behind. The other depots keep their rate, and its backlog drains.
+
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_sim::{
+    BenchmarkOptions, Cluster, CommandSummary, NetworkProfile, RequiredEvent, WorkloadRunner,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// At this rate the holder of the largest depot is over 80% busy, and the median worker 40%.
+const RATE: f64 = 200_000.0;
+const PROCESSOR_PERCENT: u64 = 1200;
+/// The share of the operations that are not inserts of the largest depot.
+const OTHER_SHARE: f64 = 0.74;
+const NORMAL_P99: Duration = Duration::from_millis(150);
+
+/// Returns 16 workers on the slow network, after a second at half of [`RATE`].
+fn start_fleet(seeded_bug: Option<SeededBug>) -> (Cluster, WorkloadRunner) {
+    let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
+    let overrides = "depot_count = 8\ndepot_skew = 1.2\nevent_rate = 120_000\n\
+                     insert_ratio = 0.6\nlookup_ratio = 0.34\nscan_ratio = 0.06";
+    options.fleet.overrides = vec![overrides.to_owned()];
+    (options.fleet.worker_count, options.fleet.entry_count) = (16, 1_000_000);
+    (options.server_count, options.fleet.write_timeout) = (4, 60 * SECOND);
+    (options.processor_percent, options.seeded_bug) = (Some(PROCESSOR_PERCENT), seeded_bug);
+    let (mut cluster, _) = options.load_cluster().unwrap();
+    let runner = options.start_workers(&mut cluster).unwrap();
+    runner.run_step(&mut cluster, RATE / 2.0, [Duration::ZERO, SECOND], |_| {}).unwrap();
+    (cluster, runner)
+}
+
+/// Runs for `duration`, and returns the index of the worker that has served the most operations meanwhile.
+fn find_busiest_holder(
+    cluster: &mut Cluster,
+    runner: &WorkloadRunner,
+    duration: Duration,
+) -> usize {
+    let before = runner.get_fleet().list_statistics();
+    cluster.run_for(duration);
+    let after = runner.get_fleet().list_statistics();
+    (0..after.len())
+        .max_by_key(|&it| after[it].delegated_served - before[it].delegated_served)
+        .unwrap()
+}
+
+/// Makes the busiest holder four times slower during the seconds 1 to 3 of a step of 10 s.
+fn slow_down_holder(seeded_bug: Option<SeededBug>) -> CommandSummary {
+    let (mut cluster, runner) = start_fleet(seeded_bug);
+    runner.start_step(&mut cluster, RATE, [Duration::ZERO, 10 * SECOND]);
+    let holder = runner.get_hosts()[find_busiest_holder(&mut cluster, &runner, SECOND)];
+    cluster.network.set_processor_time(holder, Some(4 * PROCESSOR_PERCENT));
+    cluster.run_for(3 * SECOND);
+    cluster.network.set_processor_time(holder, Some(PROCESSOR_PERCENT));
+    let summary = runner.wait_for_summary(&mut cluster).unwrap();
+    RequiredEvent::new("write_withheld").observe_network(&cluster.network);
+    runner.verify_and_close(&mut cluster).unwrap();
+    summary
+}
+
+fn has_caught_up(summary: &CommandSummary) -> bool {
+    summary.timeline[9..].iter().all(|second| second.p99 <= NORMAL_P99)
+}
+
+#[test]
+fn a_slow_holder_delays_only_its_own_writes_and_catches_up() {
+    let summary = slow_down_holder(None);
+    let report = format!("{:#?}{}", summary.timeline, summary.trace);
+    let min_count = (0.9 * OTHER_SHARE * RATE) as u64;
+    assert!(summary.timeline[..10].iter().all(|second| second.count >= min_count), "{report}");
+    assert!(summary.failed_count == 0 && has_caught_up(&summary), "{report}");
+}
+
+#[test]
+fn without_a_watermark_the_backlog_sustains_itself() {
+    assert!(!has_caught_up(&slow_down_holder(Some(SeededBug("skip-watermark")))));
+}
+
+#[test]
+fn twice_the_peak_for_10_s_completes_the_peak_and_drains_at_that_rate() {
+    let (mut cluster, runner) = start_fleet(None);
+    runner.start_step(&mut cluster, 2.0 * RATE, [Duration::ZERO, 10 * SECOND]);
+    let summary = runner.wait_for_summary(&mut cluster).unwrap();
+    let report = format!("{:#?}{}", summary.timeline, summary.trace);
+    assert!(summary.timeline[..10].iter().all(|it| it.count as f64 >= 0.9 * RATE), "{report}");
+    assert!(summary.timeline.len() as f64 <= 20.0 / 0.9, "{report}");
+    runner.verify_and_close(&mut cluster).unwrap();
+}

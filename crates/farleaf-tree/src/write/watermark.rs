@@ -1,0 +1,131 @@
+//! The merge of the backlogs of many senders in the order of their keys.
+//!
+//! A sender has a *backlog* while further writes wait at it, for its window or for admission. Those would be late if
+//! the tail passed them, and a late insert costs several times as much, so the backlog would grow. A tail therefore
+//! commits its queue only up to a *watermark*: the key at which the writes of too many such senders end. The senders
+//! that are ahead get no answers meanwhile, and those that are behind catch up (journal/holder-backlog.md).
+
+use std::time::Duration;
+
+use farleaf_fabric::{SeededBug, Timestamp};
+use rustc_hash::FxHashSet;
+
+use crate::delegation::Responder;
+use crate::locks::{HotRange, NodeLockState};
+use crate::operation::Operation;
+use crate::write_order::WriteOrder;
+
+/// A run without a forecast has a watermark from this many queued operations on, which fill about one leaf.
+const MIN_QUEUE_LENGTH: usize = 128;
+/// The tail passes one in this many senders, and at least one. They may have slow links or machines.
+const OUTLIER_DIVISOR: usize = 8;
+/// No write waits above a watermark for more than this share of the timeout, nor for a sender that is that late.
+const MAX_WAIT_SHARE: f32 = 0.4;
+/// The queue takes this many writes of its own worker, plus as many as were below its last watermark.
+const MIN_LOCAL_COUNT: usize = 256;
+
+/// The state of the queue of one tail.
+#[derive(Default)]
+pub(super) struct Watermark {
+    /// Since when the whole queue has been above the watermark.
+    waiting_since: Option<Timestamp>,
+    /// The ticks at the last two samples, which are half of the longest wait apart, and the time of the later.
+    ticks: [u64; 2],
+    sampled_at: Option<Timestamp>,
+    /// How many further writes of this worker the queue takes, while it has a watermark.
+    local_room: Option<usize>,
+}
+
+impl Watermark {
+    /// Removes and returns those of `operations` that must wait. They are the sorted queue of `state`.
+    #[inline]
+    pub(super) fn take_later_operations(
+        &mut self,
+        (responder, order): (&Responder, &WriteOrder),
+        state: &NodeLockState,
+        operations: &mut Vec<Operation>,
+    ) -> Vec<Operation> {
+        let range = state.hot_range.borrow();
+        let Some(range) = range.as_ref().filter(|range| {
+            range.tail == state.pointer && needs_watermark(responder, range, operations)
+        }) else {
+            *self = Self::default();
+            return Vec::new();
+        };
+        let (now, max_wait) =
+            (responder.fabric.get_time(), responder.worker.options.timeout.mul_f32(MAX_WAIT_SHARE));
+        if self.sampled_at.is_none_or(|time| now >= time + max_wait / 2) {
+            (self.ticks, self.sampled_at) = ([self.ticks[1], order.advance_tick()], Some(now));
+        }
+        let count = self.count_earlier_operations(responder, range, operations, max_wait);
+        let must_wait = |it: &mut Operation| it.is_write() && it.get_stamp() >= self.ticks[0];
+        let later: Vec<_> = operations.extract_if(count.., must_wait).collect();
+        let [earlier_count, later_count] = [&operations[..count], &later]
+            .map(|operations| operations.iter().filter(|it| !it.is_remote()).count());
+        self.local_room = Some((MIN_LOCAL_COUNT + earlier_count).saturating_sub(later_count));
+        later
+    }
+
+    /// Returns how many of `operations` are below the watermark of `range`.
+    fn count_earlier_operations(
+        &mut self,
+        responder: &Responder,
+        range: &HotRange,
+        operations: &[Operation],
+        max_wait: Duration,
+    ) -> usize {
+        // For each sender with a backlog, the number of operations up to its last one. They descend.
+        let (mut ends, mut queued_slots) = (Vec::new(), FxHashSet::default());
+        for (index, operation) in operations.iter().enumerate().rev() {
+            if let Some(remote) = operation.get_remote()
+                && remote.sender.has_backlog.get()
+                && queued_slots.insert(remote.sender.slot)
+            {
+                ends.push(index + 1);
+            }
+        }
+        let now = responder.fabric.get_time();
+        let waiting_since = self.waiting_since.take().unwrap_or(now);
+        // The next writes of an absent sender are on their way, or go to the leaves behind the tail.
+        let (mut sender_count, mut absent_count, mut awaited_count) = (0, 0, 0);
+        for (slot, writer) in range.lag.borrow().list_senders(now) {
+            sender_count += 1;
+            if responder.has_backlog(slot)
+                && !queued_slots.contains(&slot)
+                && now < writer.position + max_wait
+            {
+                let is_overdue = responder.session.is_overdue(writer.written_at.max(waiting_since));
+                absent_count += 1;
+                awaited_count += usize::from(!is_overdue);
+            }
+        }
+        let outlier_count = (sender_count / OUTLIER_DIVISOR).max(1);
+        if awaited_count > outlier_count {
+            self.waiting_since = Some(waiting_since);
+            return 0;
+        }
+        let passed_count = outlier_count.checked_sub(absent_count);
+        passed_count.and_then(|count| ends.into_iter().nth_back(count)).unwrap_or(operations.len())
+    }
+
+    /// Returns whether the queue takes a further write of this worker, and counts it if so. Without that window
+    /// the worker would be ahead of all senders. `is_oldest` is `false` if earlier writes have been withheld.
+    #[inline]
+    pub(super) fn admit_local_write(&mut self, is_oldest: bool) -> bool {
+        let Some(room) = &mut self.local_room else { return true };
+        let is_admitted = is_oldest && *room > 0;
+        *room -= usize::from(is_admitted);
+        is_admitted
+    }
+}
+
+/// Returns whether the tail of `range`, whose queue is `operations`, ends a run that could pass a backlog.
+#[inline]
+fn needs_watermark(responder: &Responder, range: &HotRange, operations: &[Operation]) -> bool {
+    let is_fast =
+        range.forecast_entry_count.get().is_some() || operations.len() >= MIN_QUEUE_LENGTH;
+    is_fast
+        && range.meter.borrow().last_insert_at != Timestamp::default()
+        && responder.has_any_backlog()
+        && !responder.fabric.has_bug(SeededBug("skip-watermark"))
+}
