@@ -109,7 +109,11 @@ fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
 fn such_a_scan_also_ends_in_either_direction_if_other_keys_follow_the_queue() {
     for is_descending in [false, true] {
         let mut timeout_count = 0;
-        for seed in 0..6 {
+        // Most scans overtake the deletes, so further seeds run until one does not.
+        for seed in 0..36 {
+            if seed >= 6 && timeout_count > 0 {
+                break;
+            }
             let mut queue = Queue::start_with(seed, is_descending);
             let puts = (0..6000).map(|it| create_put(&create_key(MAX_INDEX / 2 + it), &VALUE));
             execute_all(&mut queue.cluster, queue.writer, puts);
