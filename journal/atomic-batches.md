@@ -46,6 +46,8 @@ Summing the increments of a key in each sender would remove that limit. It was n
 - **Resuming the blocked writes of a key in their order.** A batch ahead of a single write blocked it again, until all 95 batches of a test had run. Single writes now go first.
 - **Letting new batches try a key for which others wait.** `valkey-benchmark -t mset` writes one key from 50 clients, and had a p50 of 0.5 ms and a p99 of 1.45 s. They now join the queue, which is sorted by age.
 - **Marking a batch as possibly applied when its commit is queued.** A planned change holds writes back and then ends the session, so `add` gave batches unknown outcomes. The step of the commit now decides that.
+- **Failing only the range delete on whose behalf a key of a batch was deleted singly.** When that one timed out, another of the same pass succeeded with the key still there, in 1 of 3,000 seeds.
+  The delete now runs again for the next request that covers the key.
 - **`ERR` for the first refused command of a transaction,** as in Valkey. phpredis raised its exception only at the next command, and its `DISCARD` then closed the connection.
 - **Random counters that are deleted, or incremented by 0, under hundreds of concurrent requests.** Equal values defeat the pruning of the history checker, which gave up on 4 of 1,500 seeds. Busy counters now only rise.
 

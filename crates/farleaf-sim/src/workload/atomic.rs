@@ -18,6 +18,8 @@ const AMOUNTS: &[i64] = &[1, 1, 1, 2];
 
 /// With more pending requests no counter is reset, since the checker is slow on many overlapping equal values.
 const MAX_CONCURRENCY_WITH_RESETS: usize = 24;
+/// The checker tries the subsets of the increments of a counter that have an unknown outcome together.
+const MAX_REQUESTS_PER_COUNTER: usize = 12;
 
 /// The share of increments and batches in a workload.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,8 +30,10 @@ pub struct AtomicShape {
     pub batch_percent: u8,
     /// That of the batches that transfer between accounts, or read all of them.
     pub transfer_percent: u8,
-    /// The number of counters, and of accounts.
-    pub key_count: u8,
+    /// The number of accounts.
+    pub account_count: u8,
+    /// The number of counters.
+    pub counter_count: u8,
     /// Whether counters are also overwritten and deleted.
     pub resets_counters: bool,
 }
@@ -41,7 +45,8 @@ impl AtomicShape {
             counter_percent: choose(random, &[0, 0, 5, 20]),
             batch_percent: choose(random, &[0, 5, 20, 40]),
             transfer_percent: choose(random, &[0, 0, 5, 20]),
-            key_count: choose(random, &[4, 8, 20]),
+            account_count: choose(random, &[4, 8, 20]),
+            counter_count: (concurrency / MAX_REQUESTS_PER_COUNTER).clamp(3, 255) as u8,
             resets_counters: concurrency <= MAX_CONCURRENCY_WITH_RESETS,
         };
         if random.bool() { shape } else { Self::default() }
@@ -50,7 +55,7 @@ impl AtomicShape {
     /// Returns the batch that reads every account.
     pub fn create_audit(&self) -> Request {
         let mut batch = WriteBatch::new();
-        (0..self.key_count).for_each(|index| _ = batch.get([ACCOUNT_PREFIX, index]));
+        (0..self.account_count).for_each(|index| _ = batch.get([ACCOUNT_PREFIX, index]));
         Request::Batch(batch)
     }
 
@@ -61,7 +66,7 @@ impl AtomicShape {
 
     /// Returns the lowest of the keys that only increments may change, if there are any.
     fn get_protected_prefix(&self) -> Option<u8> {
-        (self.key_count > 0).then_some(if self.resets_counters {
+        (self.account_count > 0).then_some(if self.resets_counters {
             ACCOUNT_PREFIX
         } else {
             COUNTER_PREFIX
@@ -112,9 +117,9 @@ pub(crate) fn check_audit(request: &Request, result: &Result<Response, Error>) {
 impl Workload {
     /// Returns an increment or a batch, or `None` if the next request is of another kind.
     pub(super) fn generate_atomic_request(&mut self) -> Option<Request> {
-        let AtomicShape { counter_percent, batch_percent, transfer_percent, key_count, .. } =
+        let AtomicShape { counter_percent, batch_percent, transfer_percent, account_count, .. } =
             self.atomic_shape;
-        let draw = (key_count > 0).then(|| self.random.u8(..100))?;
+        let draw = (account_count > 0).then(|| self.random.u8(..100))?;
         if draw < counter_percent {
             Some(self.generate_counter_request())
         } else if draw < counter_percent + batch_percent {
@@ -127,7 +132,7 @@ impl Workload {
 
     fn generate_counter_request(&mut self) -> Request {
         let key =
-            Bytes::from_slice(&[COUNTER_PREFIX, self.random.u8(..self.atomic_shape.key_count)]);
+            Bytes::from_slice(&[COUNTER_PREFIX, self.random.u8(..self.atomic_shape.counter_count)]);
         let write = match self.random.u8(..24) {
             0..4 => return Request::Get(key),
             4 if self.atomic_shape.resets_counters => Write::for_delete(key),
@@ -165,7 +170,7 @@ impl Workload {
 
     fn generate_transfer(&mut self) -> Request {
         // Even accounts fall and odd ones rise. No balance recurs, which keeps the search of the checker short.
-        let pair_count = self.atomic_shape.key_count / 2;
+        let pair_count = self.atomic_shape.account_count / 2;
         let [source, target] = [0, 1].map(|parity| 2 * self.random.u8(..pair_count) + parity);
         match self.random.u8(..8) {
             0 => self.atomic_shape.create_audit(),

@@ -315,3 +315,20 @@ fn the_sweep_settles_a_batch_whose_keys_nobody_uses() {
     assert_eq!(cluster.check_pool().batch_keys, 0);
     cluster.finish();
 }
+
+/// The last two range deletes share a pass, in which the keys belong to the cancelled one.
+#[test]
+fn a_range_delete_removes_the_keys_of_a_batch_after_an_overlapping_one_was_cancelled() {
+    run_at_each_verb(16, 5, |Stage { cluster, owner, other, .. }| {
+        cluster.network.set_host_paused(*owner, true);
+        let has_committed = cluster.get_pending_count(None) == 0;
+        let [first, second, last] =
+            [(); 3].map(|()| cluster.submit(*other, Request::DeleteRange(ALL_KEYS)));
+        cluster.run_for(Duration::from_millis(200));
+        [first, second].into_iter().for_each(|tag| cluster.cancel_request(*other, tag));
+        cluster.wait_for_completion(last).result.unwrap();
+        assert_eq!(cluster.scan_all(*other).len(), 0);
+        cluster.network.set_host_paused(*owner, false);
+        has_committed
+    });
+}

@@ -17,7 +17,7 @@ use super::Compactor;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Error, Response, Span, Write};
+use crate::request::{Bytes, Cause, Error, Response, Span, Write};
 use crate::structure::Structure;
 use crate::write::Writer;
 
@@ -36,9 +36,16 @@ pub(super) struct RangeDelete {
     span: Span,
     /// The keys that were deleted on behalf of this request.
     pub(super) key_count: Cell<u64>,
+    /// Why one of its single deletes has failed.
+    failure: Cell<Option<Cause>>,
 }
 
-type StepResult = LocalBoxFuture<'static, Result<Response, Error>>;
+/// The delete of a key that has an envelope, on behalf of the request `id`.
+struct SingleDelete {
+    id: RequestId,
+    key: Bytes,
+    result: LocalBoxFuture<'static, Result<Response, Error>>,
+}
 
 /// One walk over the union of overlapping requests.
 pub(super) struct Pass {
@@ -48,8 +55,7 @@ pub(super) struct Pass {
     /// it. A part has none if all of its requests have timed out.
     parts: RefCell<Vec<(Bytes, Option<usize>)>>,
     reported_at: Cell<Timestamp>,
-    /// The results of the deletes of keys with envelopes, each with its request.
-    single_deletes: RefCell<Vec<(RequestId, StepResult)>>,
+    single_deletes: RefCell<Vec<SingleDelete>>,
 }
 
 impl Pass {
@@ -161,7 +167,7 @@ impl RangeDeleter {
         let Some(span) = span else {
             return self.worker.pending.complete(id, Ok(Response::Deleted(0)), None);
         };
-        let request = RangeDelete { id, span, key_count: Cell::new(0) };
+        let request = RangeDelete { id, span, key_count: Cell::new(0), failure: Cell::new(None) };
         let queue = &self.queue;
         if queue.can_start(&request.span, queue.waiting.borrow().front()) {
             self.start_pass(vec![request]);
@@ -200,17 +206,17 @@ impl RangeDeleter {
         let result = self.delete_pass(&pass).await;
         queue.running.borrow_mut().retain(|other| !Rc::ptr_eq(other, &pass));
         self.start_unblocked_passes();
-        let errors = self.wait_for_single_deletes(&pass).await;
+        self.wait_for_single_deletes(&pass).await;
         let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
         pass.requests.iter().for_each(|request| pending.restart_timeout_after(request.id, timeout));
         self.fabric
             .run_with_timeout(timeout, self.structure.locks.compactions.wait_until_idle())
             .await;
-        for RangeDelete { id, key_count, .. } in &pass.requests {
-            match (result, errors.iter().find(|it| it.0 == *id)) {
-                (Err(NoWritableNode), _) => pending.fail(*id, self.get_unwritable_cause()),
-                (_, Some((_, error))) => pending.fail(*id, error.get_cause()),
-                _ => pending.complete(*id, Ok(Response::Deleted(key_count.get())), None),
+        let pass_failure = result.err().map(|NoWritableNode| self.get_unwritable_cause());
+        for RangeDelete { id, key_count, failure, .. } in &pass.requests {
+            match pass_failure.or(failure.get()) {
+                None => pending.complete(*id, Ok(Response::Deleted(key_count.get())), None),
+                Some(cause) => pending.fail(*id, cause),
             }
         }
     }
@@ -218,23 +224,41 @@ impl RangeDeleter {
     /// Starts the delete of `key` as a step of the request `id` of `pass`.
     pub(super) fn delete_singly(&self, pass: &Pass, id: RequestId, key: &[u8]) {
         self.fabric.count_event("range_delete_met_batch");
-        let result =
-            self.worker.pending.run_step(Write::for_delete(Bytes::from_slice(key)), Some(id));
-        pass.single_deletes.borrow_mut().push((id, Box::pin(result)));
+        let key = Bytes::from_slice(key);
+        let result = self.worker.pending.run_step(Write::for_delete(key.clone()), Some(id));
+        pass.single_deletes.borrow_mut().push(SingleDelete { id, key, result: Box::pin(result) });
     }
 
-    /// Adds the single deletes of `pass` to the counts of their requests, and returns their errors.
-    async fn wait_for_single_deletes(&self, pass: &Pass) -> Vec<(RequestId, Error)> {
-        let mut errors = Vec::new();
-        for (id, result) in pass.single_deletes.take() {
-            match (result.await, pass.requests.iter().find(|it| it.id == id)) {
-                (Ok(Response::Written { existed: true, .. }), Some(request)) => {
-                    request.key_count.update(|count| count + 1)
+    /// Adds the single deletes of `pass` to the counts of their requests. One that fails fails its request, and runs
+    /// again for the next request that covers its key.
+    async fn wait_for_single_deletes(&self, pass: &Pass) {
+        while let deletes = pass.single_deletes.take()
+            && !deletes.is_empty()
+        {
+            for SingleDelete { id, key, result } in deletes {
+                let request =
+                    pass.requests.iter().find(|it| it.id == id).expect("id is in the pass");
+                match result.await {
+                    Ok(response) => {
+                        let existed = matches!(response, Response::Written { existed: true, .. });
+                        request.key_count.update(|count| count + u64::from(existed));
+                    }
+                    Err(error) => {
+                        request.failure.set(Some(error.get_cause()));
+                        let can_retry = |it: &&RangeDelete| {
+                            it.failure.get().is_none()
+                                && it.span.low <= key
+                                && !Probe::at(&key).is_after(&it.span.high)
+                                && self.worker.pending.set_may_have_applied(it.id, true)
+                        };
+                        pass.requests
+                            .iter()
+                            .find(can_retry)
+                            .inspect(|it| self.delete_singly(pass, it.id, &key));
+                    }
                 }
-                (result, _) => errors.extend(result.err().map(|error| (id, error))),
             }
         }
-        errors
     }
 
     /// Returns whether some request of `pass` has not timed out.
