@@ -12,7 +12,7 @@ use farleaf_fabric::wire::PACKET_BYTES;
 use farleaf_fabric::{Address, Region};
 use serde::{Deserialize, Serialize};
 
-pub use self::checksum_key::ChecksumKey;
+pub use self::checksum_key::{ChecksumAlgorithm, ChecksumKey, LEADING_BYTE_MASKS};
 
 /// Size of a node image.
 pub const NODE_BYTES: usize = PACKET_BYTES;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use farleaf_fabric::control::ServerInfo;
 use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
-use farleaf_layout::ChecksumKey;
 use farleaf_layout::Geometry;
+use farleaf_layout::{ChecksumAlgorithm, ChecksumKey};
 use serde::Deserialize;
 
 use crate::change::{Change, encode_member_mask};
@@ -21,7 +21,7 @@ use crate::configuration::{
 struct StoredConfiguration {
     epoch: Epoch,
     pool_id: u64,
-    checksum_key: ChecksumKey,
+    checksum_secret: [u8; 32],
     geometry: Geometry,
     members: Vec<StoredMember>,
     shards: Vec<Shard>,
@@ -121,7 +121,7 @@ pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
         level3_body: Some(Arc::from(body)),
         epoch: stored.epoch,
         pool_id: stored.pool_id,
-        checksum_key: stored.checksum_key,
+        checksum_key: ChecksumKey::new(stored.checksum_secret, ChecksumAlgorithm::Polymur),
         geometry: stored.geometry,
         members: stored.members.into_iter().map(Into::into).collect(),
         shards: stored.shards,
@@ -195,6 +195,8 @@ mod tests {
         let configuration = decode_configuration(&parse_hex(CONFIGURATION)).unwrap();
         let Configuration { level, epoch, pool_id, members, shards, .. } = &configuration;
         assert_eq!((*level, *epoch, *pool_id), (FormatLevel::LEVEL_3, Epoch(9), 77));
+        let expected_key = ChecksumKey::new([1; 32], ChecksumAlgorithm::Polymur);
+        assert_eq!(configuration.checksum_key, expected_key);
         let members: Vec<_> =
             members.iter().map(|it| (&*it.address, it.incarnation.0, it.start_slot)).collect();
         assert_eq!(members, [("m0", 10, 0), ("m1", 11, 1), ("m2", 12, 2)]);

@@ -86,12 +86,14 @@ impl<'a> Block<'a> {
         offset: usize,
         key: &[u8],
     ) -> Validity {
-        let Some(prefix) = self.get_padded_prefix(key).get(..self.get_prefix_length()) else {
+        let (padded_prefix, prefix_length) =
+            (self.get_padded_prefix(key), self.get_prefix_length());
+        if padded_prefix.len() < prefix_length {
             return Validity::Invalid;
-        };
+        }
         let body = &self.get_bytes()[CHECKSUM_BYTES..];
         match compute_checksum(checksum_key, pointer, offset, body)
-            ^ checksum_key.hash_prefix(prefix)
+            ^ checksum_key.hash_padded_prefix(padded_prefix, prefix_length)
             ^ self.get_checksum()
         {
             0 => Validity::Valid,

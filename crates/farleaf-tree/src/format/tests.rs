@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::Patch;
-use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
+use farleaf_pool::layout::{ChecksumAlgorithm, NODE_BYTES, NodeId, Pointer};
 use fastrand::Rng;
 
 use super::block::{Block, encode_excerpt};
@@ -596,12 +596,13 @@ fn a_node_is_valid_under_its_own_checksum_key_only() {
 /// Stored pools depend on these bytes.
 #[test]
 fn format_version_3_has_fixed_bytes() {
+    let key = ChecksumKey::new(std::array::from_fn(|it| it as u8), ChecksumAlgorithm::Polymur);
     let left = Some(Child::new(Pointer { node: NodeId(5), generation: 2 }, SlotGeometry::new(3)));
     let (low, high) = (Bytes::from_slice(b"ka"), Bytes::from_slice(b"kz"));
     let mut node = Node { low, high, left, geometry: SlotGeometry::new(1), ..Node::default() };
     node.entries.push(b"kb", b"1");
     node.entries.push(b"kc", b"22");
-    let image = Image::encode(&KEY, POINTER, &node, Layout::plan(&node, None).unwrap());
+    let image = Image::encode(&key, POINTER, &node, Layout::plan(&node, None).unwrap());
     let descriptor: u64 = 0b11 << 1 | 2 << 6 | 1 << 13 | 1 << 21 | 1 << 30 | 2 << 39 | 25 << 52;
     let expected: &[&[u8]] = &[
         &[182, 174, 9, 79, 162, 166, 198, 230],
@@ -618,7 +619,7 @@ fn format_version_3_has_fixed_bytes() {
     assert_eq!(image.bytes, expected.concat());
 
     node.entries.replace_value(0, StoredValue::from_inline(b"11"));
-    let image = Image::encode(&KEY, POINTER, &node, Layout::plan(&node, None).unwrap());
+    let image = Image::encode(&key, POINTER, &node, Layout::plan(&node, None).unwrap());
     let short: u32 = 1 | 0b11 << 1 | 2 << 5 | 1 << 9 | 1 << 14 | 1 << 17 | 1 << 20 | 2 << 25;
     let expected: &[&[u8]] = &[&short.to_le_bytes(), b"az", b"b11c22", &[0; 4]];
     assert_eq!(image.bytes[HEADER_BYTES + CHECKSUM_BYTES..], expected.concat());
