@@ -19,6 +19,8 @@ pub(crate) fn mix(seed: u64) -> u64 {
 pub(crate) struct HashStream(u64);
 
 impl HashStream {
+    pub(crate) const ZERO: Self = Self(0);
+
     #[inline]
     pub(crate) fn new(prefix_hash: u64, index: u64) -> Self {
         Self(mix(prefix_hash.wrapping_add(index)))

@@ -191,7 +191,16 @@ impl Entries {
     /// Iterates over the keys and values.
     #[inline]
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> + ExactSizeIterator {
-        self.slots.iter().map(|slot| self.split_entry(slot))
+        self.iter_range(0..self.len())
+    }
+
+    /// Iterates over the keys and values at `indexes`.
+    #[inline]
+    pub fn iter_range(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> + ExactSizeIterator {
+        self.slots[indexes].iter().map(|slot| self.split_entry(slot))
     }
 
     #[inline]

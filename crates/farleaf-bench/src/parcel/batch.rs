@@ -10,6 +10,7 @@ use multiversion::multiversion;
 
 use super::depot::{Depot, EntryHead, HeadWords};
 use super::history::History;
+use crate::hash::HashStream;
 use crate::scenario::EntryId;
 use crate::workload::ParcelMix;
 
@@ -25,6 +26,9 @@ pub(super) struct Batch {
     words: [[u64; BATCH_LENGTH]; 4],
     /// The result of [`Depot::identify_head`] for each entry, or the argument of `create_head`.
     indexes: [i64; BATCH_LENGTH],
+    /// For the two entries that each head may be: their hashes, and 1 if they have its tick.
+    candidate_hashes: [[HashStream; BATCH_LENGTH]; 2],
+    tick_matches: [[u64; BATCH_LENGTH]; 2],
     depots: [u64; BATCH_LENGTH],
     weights: [f64; BATCH_LENGTH],
 }
@@ -39,9 +43,7 @@ fn round_to_lanes(length: usize) -> usize {
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+movbe", "x86_64+avx2+bmi2+movbe"))]
 fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: Range<usize>) {
     let length = positions.len().min(BATCH_LENGTH);
-    // `skip` would visit every earlier entry, for each batch of a long page.
-    for (position, index) in (0..length).zip(positions) {
-        let (key, value) = (page.get_key(index), page.get_value(index));
+    for (position, (key, value)) in (0..length).zip(page.iter_range(positions)) {
         batch.set_words(position, depot.load_head_words(key, value).unwrap_or_default());
     }
     // A vector loop evaluates both sides of a branch, and so would divide by a resolution of 1.
@@ -91,6 +93,8 @@ impl Batch {
     pub(super) const EMPTY: Self = Self {
         words: [[0; BATCH_LENGTH]; 4],
         indexes: [0; BATCH_LENGTH],
+        candidate_hashes: [[HashStream::ZERO; BATCH_LENGTH]; 2],
+        tick_matches: [[0; BATCH_LENGTH]; 2],
         depots: [0; BATCH_LENGTH],
         weights: [1.0; BATCH_LENGTH],
     };
@@ -105,11 +109,35 @@ impl Batch {
         self.words.iter_mut().zip(words).for_each(|(column, word)| column[position] = word);
     }
 
+    /// Each step is a loop of its own. A longer chain of dependent instructions fills the processor's scheduler, so
+    /// that the vectors no longer overlap.
     #[inline(always)]
     fn identify_words(&mut self, depot: &Depot, length: usize) {
-        for position in 0..round_to_lanes(length) {
+        let positions = 0..round_to_lanes(length);
+        for position in positions.clone() {
+            let head = depot.parse_head(self.get_words(position));
+            self.set_head(position, head);
+            self.indexes[position] = depot.find_first_candidate(head.tick);
+        }
+        for candidate in 0..2 {
+            let get_index = |position: usize| (self.indexes[position] + candidate as i64) as u64;
+            for position in positions.clone() {
+                self.candidate_hashes[candidate][position] = depot.get_hashes(get_index(position));
+            }
+            for position in positions.clone() {
+                let (hashes, tick) =
+                    (self.candidate_hashes[candidate][position], self.words[0][position] as i64);
+                self.tick_matches[candidate][position] =
+                    depot.has_tick(get_index(position), hashes, tick).into();
+            }
+        }
+        for position in positions {
+            let get_candidate = |it: usize| {
+                (self.candidate_hashes[it][position], self.tick_matches[it][position] != 0)
+            };
+            let candidates = [get_candidate(0), get_candidate(1)];
             self.indexes[position] =
-                depot.identify_head(depot.parse_head(self.get_words(position)));
+                depot.identify_head(self.get_head(position), self.indexes[position], candidates);
         }
     }
 

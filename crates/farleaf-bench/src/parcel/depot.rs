@@ -353,30 +353,43 @@ impl Depot {
         8 * VALUE_HEAD_BYTES.saturating_sub(self.value_bytes[0]) as u32
     }
 
-    /// Returns the index of the entry whose version 0 has `head`, or -1 if there is none or the
-    /// tick may have more than two entries. It has no branch that depends on `head`.
+    /// Returns the first of the two indexes that may have `tick`, or -1 if it is negative or may have more than two
+    /// entries. This and the next two steps of identifying a head have no branch that depends on it.
     #[inline(always)]
-    pub(super) fn identify_head(&self, head: EntryHead) -> i64 {
-        let tick = head.tick as f64;
-        let start = tick * self.entries_per_tick;
+    pub(super) fn find_first_candidate(&self, tick: i64) -> i64 {
+        let start = tick as f64 * self.entries_per_tick;
         let first = (start * (1.0 - 1e-14)).floor();
         let is_pair = (start + self.entries_per_tick) * (1.0 + 1e-14) < first + 2.0;
-        let first_index = convert_integer(first);
-        let (left, right) = (self.get_hashes(first_index), self.get_hashes(first_index + 1));
-        let has_left = self.get_exact_tick(first_index, left).floor() == tick;
-        let has_right = self.get_exact_tick(first_index + 1, right).floor() == tick;
+        if is_pair & (tick >= 0) { convert_integer(first) as i64 } else { -1 }
+    }
+
+    /// Returns whether entry `index`, which has `hashes`, has `tick`.
+    #[inline(always)]
+    pub(super) fn has_tick(&self, index: u64, hashes: HashStream, tick: i64) -> bool {
+        self.get_exact_tick(index, hashes).floor() == tick as f64
+    }
+
+    /// Returns the index of the entry whose version 0 has `head`, or -1 if it is neither `first_index` nor the next.
+    /// `candidates` has their hashes, and whether they have the tick of `head`.
+    #[inline(always)]
+    pub(super) fn identify_head(
+        &self,
+        head: EntryHead,
+        first_index: i64,
+        candidates: [(HashStream, bool); 2],
+    ) -> i64 {
+        let [(left, has_left), (right, has_right)] = candidates;
         let is_shared = has_left & has_right;
         let is_right = if is_shared { head.id >= HALF_SPAN } else { has_right };
         let hashes = if is_right { right } else { left };
 
         let expected = self.assemble_head(head.tick, hashes, is_shared, is_right);
-        let is_match = is_pair
-            & (head.tick >= 0)
+        let is_match = (first_index >= 0)
             & (has_left | has_right)
             & (head.id == expected.id)
             & (head.value_words[0] == expected.value_words[0])
             & (head.value_words[1] == expected.value_words[1]);
-        if is_match { (first_index + u64::from(is_right)) as i64 } else { -1 }
+        if is_match { first_index + i64::from(is_right) } else { -1 }
     }
 
     /// Returns the head of version 0 of entry `index`, in a depot with short ticks. It has no branch
