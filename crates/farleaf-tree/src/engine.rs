@@ -21,6 +21,7 @@ use crate::backlog::report_backlog;
 use crate::cache::Cache;
 use crate::context::WorkerState;
 use crate::format::header::is_leaf;
+use crate::in_place::push_created;
 use crate::layers::Layers;
 use crate::options::EngineOptions;
 use crate::pending::{DetachedLookup, Lane, PendingTable};
@@ -194,7 +195,7 @@ impl Engine {
         } else if self.is_full() {
             pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
         } else if let Request::Get(key) = request {
-            self.waiting_lookups.push_back(pending.add_lookup(tag, key, started_at));
+            push_created(&mut self.waiting_lookups, || pending.add_lookup(tag, key, started_at));
         } else if pending
             .get_refusal_time()
             .is_some_and(|time| started_at < time + self.worker.options.timeout)

@@ -16,6 +16,7 @@ mod delegation;
 mod engine;
 mod entries;
 mod format;
+mod in_place;
 mod key;
 mod layers;
 mod link_queues;

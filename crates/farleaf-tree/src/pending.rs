@@ -15,7 +15,10 @@ use farleaf_fabric::{Fabric, FormatLevel, SeededBug, Timestamp};
 use futures::channel::oneshot;
 use slab::Slab;
 
+use crate::in_place::push_created;
+use crate::key::{Probe, copy_bytes};
 use crate::lost_ranges::LostRanges;
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Cause, Completion, Error, Request, Response, Write};
 use crate::slot_table::SlotTable;
 
@@ -383,11 +386,13 @@ impl PendingTable {
 
     /// Completes a lookup that has taken one round trip. The caller then drops it.
     #[inline(always)]
-    pub(crate) fn complete_lookup(&self, lookup: &DetachedLookup, value: Option<Bytes>) {
+    pub(crate) fn complete_lookup(&self, lookup: &DetachedLookup, value: Option<&[u8]>) {
         let mut state = self.state.borrow_mut();
         state.detached_count -= 1;
-        let result = Ok(Response::Value(value));
-        state.completions.push_back(Completion { tag: lookup.tag, result, round_trips: 1 });
+        push_created(&mut state.completions, || {
+            let result = Ok(Response::Value(value.map(copy_bytes)));
+            Completion { tag: lookup.tag, result, round_trips: 1 }
+        });
     }
 
     #[inline]
@@ -451,6 +456,22 @@ impl PendingTable {
             _ => None,
         });
         write.ok()
+    }
+
+    /// Passes the keys of up to [`PREFETCH_GROUP`] writes to `use_probes`. That of one that is not pending is empty.
+    #[inline]
+    pub(crate) fn with_write_keys<T>(
+        &self,
+        ids: &[RequestId],
+        use_probes: impl FnOnce(&[Probe<'_>]) -> T,
+    ) -> T {
+        let (state, mut probes) = (self.state.borrow(), [Probe::at(&[]); PREFETCH_GROUP]);
+        for (probe, &id) in probes.iter_mut().zip(ids) {
+            if let Some(PendingRequest { request: Request::Write(write), .. }) = state.find(id) {
+                *probe = Probe::at(&write.key);
+            }
+        }
+        use_probes(&probes[..ids.len()])
     }
 
     pub(crate) fn is_pending(&self, id: RequestId) -> bool {
@@ -560,7 +581,7 @@ impl PendingTable {
             }
             let round_trips = round_trips
                 .unwrap_or(((now.0 - submitted_at.0) as f32 / round_trip_ns + 0.5) as u32);
-            state.completions.push_back(Completion { tag, result, round_trips });
+            push_created(&mut state.completions, || Completion { tag, result, round_trips });
         }
         drop(remaining);
         state.results = results;
@@ -579,6 +600,7 @@ impl PendingTable {
         self.flush_results();
     }
 
+    #[inline]
     pub(crate) fn has_completion(&self) -> bool {
         !self.state.borrow().completions.is_empty()
     }

@@ -76,9 +76,13 @@ impl<V> RangeMap<V> {
         self.skip_ties(Cursor(chunk_index, index), probe, head)
     }
 
-    /// As [`RangeMap::seek`] for up to [`PREFETCH_GROUP`] probes, and prefetches the items. It takes
-    /// one step of all searches at a time, so that their cache misses overlap.
-    pub(crate) fn seek_group(&self, probes: &[Probe<'_>]) -> [Option<Cursor>; PREFETCH_GROUP] {
+    /// As [`RangeMap::seek`] for up to [`PREFETCH_GROUP`] probes, and calls `prefetch_value` for each result.
+    /// It takes one step of all searches at a time, so that their cache misses overlap.
+    pub(crate) fn seek_group(
+        &self,
+        probes: &[Probe<'_>],
+        prefetch_value: impl Fn(&V),
+    ) -> [Option<Cursor>; PREFETCH_GROUP] {
         let mut results = [None; PREFETCH_GROUP];
         let Some(&last_head) = self.last_heads.last() else { return results };
         let mut searches = [(0, Cursor::default()); PREFETCH_GROUP];
@@ -102,18 +106,21 @@ impl<V> RangeMap<V> {
         for ((result, &probe), &mut (head, cursor)) in results.iter_mut().zip(probes).zip(searches)
         {
             *result = (head <= last_head).then(|| self.skip_ties(cursor, probe, head)).flatten();
-            result.inspect(|&cursor| prefetch(self.get(cursor)));
+            result.inspect(|&cursor| prefetch_value(self.get(cursor)));
         }
         results
     }
 
     /// Finishes a search at `cursor`, the first item whose head is not below `head`, that of `probe`.
-    #[inline]
+    #[inline(always)]
     fn skip_ties(&self, cursor: Cursor, probe: Probe<'_>, head: u128) -> Option<Cursor> {
-        if self.chunks[cursor.0].heads[cursor.1] != head || (probe.is_below && !is_truncated(head))
-        {
-            return Some(cursor);
-        }
+        let is_tie = self.chunks[cursor.0].heads[cursor.1] == head
+            && (!probe.is_below || is_truncated(head));
+        if is_tie { self.compare_tails(cursor, probe, head) } else { Some(cursor) }
+    }
+
+    #[inline(never)]
+    fn compare_tails(&self, cursor: Cursor, probe: Probe<'_>, head: u128) -> Option<Cursor> {
         let tail = probe.key.get(HEAD_BYTES..).unwrap_or_default();
         let is_passed = |item: &Item<V>| !probe.is_before_ordering(tail.cmp(&item.tail));
         let passed_count = self.chunks[cursor.0..].partition_point(|chunk| {
@@ -236,7 +243,10 @@ mod tests {
             let probe = Probe { key: &key, is_below: random.bool() };
             let next = expected.range(key.clone()..).find(|high| probe.is_before(high)).cloned();
             assert_eq!(map.find(probe), Some(&next.clone().unwrap_or_default()));
-            assert_eq!(map.seek_group(&[probe])[0].map(|cursor| map.get(cursor)), map.find(probe));
+            assert_eq!(
+                map.seek_group(&[probe], |_| {})[0].map(|cursor| map.get(cursor)),
+                map.find(probe)
+            );
             if let Some(high) = next.filter(|_| random.u8(..3) == 0) {
                 assert_eq!(map.remove(map.seek(probe).unwrap()), high);
                 expected.remove(&high);

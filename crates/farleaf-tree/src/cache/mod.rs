@@ -10,8 +10,8 @@ mod tests;
 use farleaf_pool::layout::Pointer;
 use smallvec::SmallVec;
 
+pub(crate) use self::segment::CachedChild;
 use self::segment::Segment;
-pub(crate) use self::segment::{CachedChild, CachedRoute};
 use crate::format::block::Block;
 use crate::format::geometry::MAX_INNER_SLOT_COUNT;
 use crate::format::image::{Difference, Image};
@@ -69,7 +69,8 @@ impl Cache {
         mut visit: impl FnMut(usize, CachedChild<'a>),
     ) {
         let Some(segments) = self.levels.first() else { return };
-        let (cursors, mut searches) = (segments.seek_group(probes), [None; PREFETCH_GROUP]);
+        let (cursors, mut searches) =
+            (segments.seek_group(probes, Segment::prefetch_fields), [None; PREFETCH_GROUP]);
         for ((search, cursor), &probe) in searches.iter_mut().zip(&cursors).zip(probes) {
             *search = cursor.and_then(|cursor| segments.get(cursor).start_search(probe));
         }

@@ -84,13 +84,6 @@ pub(super) struct Search<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct CachedChild<'a>(Search<'a>);
 
-/// A copy of a [`CachedChild`].
-pub(crate) struct CachedRoute {
-    pub(crate) route: Route,
-    /// The result of [`CachedChild::get_position`], if the child is on a grid.
-    pub(crate) position: Option<f32>,
-}
-
 impl Segment {
     /// Creates a segment without children, whose first child will span from `low` to `high`.
     pub(super) fn new(parent: Child, low: &[u8], high: &[u8]) -> Self {
@@ -244,6 +237,13 @@ impl Segment {
         }
     }
 
+    /// Starts loading the fields that [`Segment::start_search`] needs into the processor's cache.
+    #[inline(always)]
+    pub(super) fn prefetch_fields(&self) {
+        prefetch(&self.slots);
+        prefetch(&self.prefix);
+    }
+
     /// Estimates the slot of `probe`, which is not right of the segment, and prefetches it. Returns
     /// `None` if it is left of the segment.
     #[inline(always)]
@@ -329,7 +329,7 @@ impl CachedChild<'_> {
 
     /// Returns the child with its geometry, and the position of `key` among its slots from 0 to 1, if the grid or
     /// the directory has it. `key` is that of the probe.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn locate_key(&self, key: &[u8]) -> Option<(Child, f32)> {
         let child = self.get_child();
         match child.geometry.and(self.get_position()) {
@@ -341,9 +341,13 @@ impl CachedChild<'_> {
         }
     }
 
-    pub(crate) fn to_cached_route(self) -> CachedRoute {
-        let position = self.get_child().geometry.and(self.get_position());
-        CachedRoute { route: self.to_route(), position }
+    /// As [`CachedChild::get_position`], if the child is on a grid and the probe, which has `key`, is not in a tail.
+    #[inline]
+    pub(crate) fn get_grid_position(&self, key: &[u8]) -> Option<f32> {
+        // The position of any key in a tail rounds down to 0 if the next run is far away.
+        let is_on_grid =
+            |&it: &f32| it >= OPEN_RANGE_POSITION || it == 0.0 && *key == *self.get_low();
+        self.get_child().geometry.and(self.get_position()).filter(is_on_grid)
     }
 
     /// Returns the position of the probe between the fences, from 0 to 1, unless the child is the

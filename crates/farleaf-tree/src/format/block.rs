@@ -125,6 +125,12 @@ impl<'a> Block<'a> {
         self.descriptor.has_flag(LAST)
     }
 
+    /// Returns whether a scan leaves the node after this block.
+    #[inline]
+    pub(crate) fn is_at_edge(&self, is_reverse: bool) -> bool {
+        self.descriptor.has_flag(if is_reverse { FIRST } else { LAST })
+    }
+
     pub(crate) fn is_frozen(&self) -> bool {
         self.descriptor.has_flag(FROZEN)
     }
@@ -174,6 +180,12 @@ impl<'a> Block<'a> {
         self.low_offset
             + usize::from(self.descriptor.low_length)
             + usize::from(self.descriptor.high_length)
+    }
+
+    /// Returns the stored entries, followed by any bytes.
+    #[inline(always)]
+    pub(super) fn get_padded_entries(&self) -> &'a [u8] {
+        &self.padded_bytes[self.get_entries_offset()..]
     }
 
     /// Returns where the suffix of the high fence is if `is_high`, and else that of the low fence.

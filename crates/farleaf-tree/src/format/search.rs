@@ -126,18 +126,14 @@ impl<'a> Block<'a> {
         if let (Some(suffix_length), Some(tag)) = (stored.suffix_length, stored.value_tag)
             && tag & 1 == 0
             && let stride = suffix_length + tag / 2
-            && let Some(source) = stored.rest.get(stride * indexes.start..stride * indexes.end)
+            && stride * indexes.end <= stored.rest.len()
         {
-            let (value_length, count) = (tag / 2, indexes.len());
-            let uniform = UniformEntries {
-                padded_prefix,
-                prefix_length,
-                source,
-                suffix_length,
-                value_length,
-                count,
-            };
-            entries.push_uniform(uniform, is_reverse);
+            let (padded_source, count) =
+                (&self.get_padded_entries()[stride * indexes.start..], indexes.len());
+            let uniform =
+                UniformEntries { padded_prefix, prefix_length, padded_source, stride, count };
+            entries.append_uniform(uniform, is_reverse);
+            entries.list_appended(count, prefix_length + suffix_length, tag / 2);
             return false;
         }
         let (first_index, mut has_reference) = (entries.len(), false);

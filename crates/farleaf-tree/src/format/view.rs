@@ -34,10 +34,14 @@ impl<'a> View<'a> {
         offset: usize,
         bytes: &'a [u8],
     ) -> Self {
-        let header =
-            if offset == 0 { Header::validate(checksum_key, child.pointer, bytes) } else { None };
-        let geometry = header.map_or(child.geometry, |header| Some(header.geometry));
-        Self { checksum_key, pointer: child.pointer, header, geometry, offset, bytes }
+        let Child { pointer, geometry, .. } = child;
+        let mut view = Self { checksum_key, pointer, header: None, geometry, offset, bytes };
+        if offset == 0
+            && let Some(header) = Header::validate(checksum_key, pointer, bytes)
+        {
+            (view.header, view.geometry) = (Some(header), Some(header.geometry));
+        }
+        view
     }
 
     /// Creates a view of the first bytes of the node `pointer`.
@@ -49,6 +53,12 @@ impl<'a> View<'a> {
         Self::new(checksum_key, Child::new(pointer, None), 0, bytes)
     }
 
+    /// Returns the offset of the bytes in their node, and the bytes.
+    #[inline(always)]
+    pub(super) fn get_bytes(&self) -> (usize, &'a [u8]) {
+        (self.offset, self.bytes)
+    }
+
     #[inline]
     pub(crate) fn list_slots(&self) -> Range<usize> {
         let bytes = self.offset..self.offset + self.bytes.len();
@@ -57,7 +67,7 @@ impl<'a> View<'a> {
 
     /// Returns the offset of `slot` and its block, which is not validated.
     #[inline(always)]
-    pub(super) fn parse_block(&self, slot: usize) -> Option<(usize, Block<'a>)> {
+    pub(crate) fn parse_block(&self, slot: usize) -> Option<(usize, Block<'a>)> {
         let offset = self.geometry.filter(|it| slot < it.get_slot_count())?.get_offset(slot);
         Some((offset, Block::parse(self.bytes.get(offset.checked_sub(self.offset)?..)?)?))
     }

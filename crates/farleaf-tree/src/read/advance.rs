@@ -95,7 +95,7 @@ fn use_view(
             Outcome::Finished(lookup.answer(locator, progress.round_trips, value))
         }
         Job::Scan(scan) => {
-            let continuation = scan.emit_blocks(locator, read, view, slot, block);
+            let continuation = scan.emit_blocks(locator, read, view, (slot, block));
             scan.finish_page(locator, progress)
                 .map_or(Outcome::Advanced(continuation), Outcome::Finished)
         }

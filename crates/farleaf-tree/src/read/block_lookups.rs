@@ -17,11 +17,11 @@ use super::scheduler::Scheduler;
 use crate::cache::CachedChild;
 use crate::format::block::Block;
 use crate::format::node::Child;
+use crate::in_place::push_created;
 use crate::key::{Probe, copy_bytes};
 use crate::pending::{DetachedLookup, RequestId};
 use crate::queues::rotate_items;
 use crate::range_map::PREFETCH_GROUP;
-use crate::request::Bytes;
 use crate::routes::window::{Window, WindowRead};
 
 /// The blocks that start this many bytes later in the reply are prefetched.
@@ -97,18 +97,22 @@ impl BlockLookups {
         let (mut probes, mut leaves) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
         let count = lookups.len().min(PREFETCH_GROUP);
         probes.iter_mut().zip(&*lookups).for_each(|(probe, it)| *probe = Probe::at(&it.key));
-        cache.visit_leaves(&probes[..count], |index, leaf| leaves[index] = Some(leaf));
+        let mut cells = [None; PREFETCH_GROUP];
+        cache.visit_leaves(&probes[..count], |index, leaf| {
+            (leaves[index], cells[index]) = (Some(leaf), leaf.locate_key(probes[index].key));
+            if cells[index].is_none() {
+                locator.prefetch_forecast(leaf);
+            }
+        });
         locator.record_cache_hits(leaves.iter().flatten().count(), count);
         let (_purpose, mut queues) = (Purpose::Lookup.enter(), self.queues.borrow_mut());
         let mut posted_count = 0;
-        // Each lookup moves once, here and in `poll_lookups`. A move through an `Option` stalls on store forwarding.
-        for (lookup, &leaf) in lookups.iter_mut().zip(&leaves[..count]) {
-            let cell = leaf.and_then(|leaf| {
-                leaf.locate_key(&lookup.key)
-                    .or_else(|| locator.find_linked_leaf(leaf.get_child().pointer, &lookup.key))
+        for ((lookup, leaf), cell) in lookups.iter_mut().zip(&leaves[..count]).zip(&cells) {
+            let cell = cell.or_else(|| {
+                locator.find_linked_leaf(leaf.as_ref()?.get_child().pointer, &lookup.key)
             });
             let Some((child @ Child { geometry: Some(geometry), .. }, position)) = cell else {
-                self.start_operation(take(lookup), leaf);
+                self.start_operation(lookup, *leaf);
                 continue;
             };
             let member = locator.session.get_read_member(child.pointer.node);
@@ -120,8 +124,13 @@ impl BlockLookups {
             let slots = locator.lookup_margins.choose_slots(geometry, position);
             let (window, slot) = (Window::for_slots(child, slots), geometry.clamp_slot(position));
             let (member, offset) = self.post_read(&mut queues, member, window);
-            let (lookup, result_offset, slot) = (take(lookup), offset as u32, slot as u8);
-            queues[member].lookups.push_back(PostedLookup { lookup, window, result_offset, slot });
+            let (result_offset, slot) = (offset as u32, slot as u8);
+            push_created(&mut queues[member].lookups, || PostedLookup {
+                lookup: take(lookup),
+                window,
+                result_offset,
+                slot,
+            });
             posted_count += 1;
         }
         lookups.drain(..count);
@@ -160,32 +169,31 @@ impl BlockLookups {
         member
     }
 
-    /// Answers the lookups whose blocks have arrived.
-    pub(super) fn poll_lookups(&self, context: &mut task::Context<'_>) {
-        for queue in self.queues.borrow_mut().iter_mut() {
-            while let Some(Batch { read, lookup_count }) = queue.batches.front() {
-                let bytes = match read.poll_data(context) {
-                    Some(bytes) => bytes,
-                    // A read that now waits for a slow primary must not block those behind it.
-                    None if read.is_repeated() => &[],
-                    // The bytes of the first lookup may be durable before those of the others.
-                    None if *lookup_count > 1 => {
-                        queue.split_first_batch();
-                        continue;
-                    }
-                    None => break,
-                };
-                self.locator.worker.pending.count_running_lookups(-(*lookup_count as isize));
-                prefetch(&bytes[..bytes.len().min(PREFETCH_DISTANCE_BYTES)]);
-                let later = queue.batches.get(PREFETCH_DISTANCE_BATCHES);
-                later.filter(|it| it.lookup_count == 1).inspect(|it| it.read.prefetch_data());
-                for posted in queue.lookups.range_mut(..*lookup_count) {
-                    self.answer_lookup(posted, read, bytes);
-                }
-                queue.lookups.drain(..*lookup_count);
-                queue.batches.pop_front();
+    /// Answers the first batch of `member` if its blocks have arrived, and returns whether they have.
+    pub(super) fn poll_batch(&self, member: usize, context: &mut task::Context<'_>) -> bool {
+        let queue = &mut self.queues.borrow_mut()[member];
+        let Some(Batch { read, lookup_count }) = queue.batches.front() else { return false };
+        let bytes = match read.poll_data(context) {
+            Some(bytes) => bytes,
+            // A read that now waits for a slow primary must not block those behind it.
+            None if read.is_repeated() => &[],
+            // The bytes of the first lookup may be durable before those of the others.
+            None if *lookup_count > 1 => {
+                queue.split_first_batch();
+                return true;
             }
+            None => return false,
+        };
+        self.locator.worker.pending.count_running_lookups(-(*lookup_count as isize));
+        prefetch(&bytes[..bytes.len().min(PREFETCH_DISTANCE_BYTES)]);
+        let later = queue.batches.get(PREFETCH_DISTANCE_BATCHES);
+        later.filter(|it| it.lookup_count == 1).inspect(|it| it.read.prefetch_data());
+        for posted in queue.lookups.range_mut(..*lookup_count) {
+            self.answer_lookup(posted, read, bytes);
         }
+        queue.lookups.drain(..*lookup_count);
+        queue.batches.pop_front();
+        true
     }
 
     /// Answers a lookup from `bytes`, which are the result of `read` or empty, or else continues it.
@@ -206,11 +214,11 @@ impl BlockLookups {
 
     /// Returns the value of `key` or its absence, if the valid `block` has the answer.
     #[inline(always)]
-    fn find_inline(&self, block: &Block<'_>, key: &[u8]) -> Option<Option<Bytes>> {
+    fn find_inline<'a>(&self, block: &Block<'a>, key: &[u8]) -> Option<Option<&'a [u8]>> {
         is_current(&self.locator, block, false).then_some(())?;
         // An entry proves that its block covers the key, so only an absent key needs the fences.
         match block.find_value(key) {
-            Some(value) => (!value.is_reference).then(|| Some(copy_bytes(value.bytes))),
+            Some(value) => (!value.is_reference).then_some(Some(value.bytes)),
             None => block.locate_probe(Probe::at(key)).is_eq().then_some(None),
         }
     }
@@ -240,16 +248,19 @@ impl BlockLookups {
         id
     }
 
-    fn create_operation(&self, lookup: DetachedLookup) -> Box<ReadOperation> {
-        let key = copy_bytes(&lookup.key);
-        ReadOperation::new(Job::Lookup(Lookup::for_request(key, self.attach_running(lookup))))
+    fn create_operation(&self, lookup: &mut DetachedLookup) -> Box<ReadOperation> {
+        self.scheduler.create_operation(|| {
+            Job::Lookup(Lookup::for_request(
+                copy_bytes(&lookup.key),
+                self.attach_running(take(lookup)),
+            ))
+        })
     }
 
     /// Hands a lookup whose block is not known to the scheduler.
     #[inline(never)]
-    fn start_operation(&self, lookup: DetachedLookup, leaf: Option<CachedChild<'_>>) {
-        let route = leaf.map(CachedChild::to_cached_route);
-        self.scheduler.admit_operation(self.create_operation(lookup), route);
+    fn start_operation(&self, lookup: &mut DetachedLookup, leaf: Option<CachedChild<'_>>) {
+        self.scheduler.admit_operation(self.create_operation(lookup), leaf);
     }
 
     /// Hands a lookup to the scheduler, with its part of `read`.
@@ -257,7 +268,7 @@ impl BlockLookups {
     fn continue_lookup(&self, posted: &mut PostedLookup, read: &PendingRead) {
         let read =
             LeafRead::new(WindowRead { window: posted.window, read: posted.slice_read(read) });
-        let mut operation = self.create_operation(take(&mut posted.lookup));
+        let mut operation = self.create_operation(&mut posted.lookup);
         operation.reads.push(LeafRead { slot: posted.slot, ..read });
         self.scheduler.take_step(operation, Step::Wait);
     }

@@ -5,7 +5,6 @@ use farleaf_fabric::Purpose;
 use super::locator::{Location, Locator};
 use super::operation::{LeafRead, ReadOperation, Role, Step};
 use super::plan::{MAX_PARALLEL_READS, ReadPlan, post_by_cache};
-use crate::cache::CachedRoute;
 use crate::format::header::{Header, LOW_BYTES};
 use crate::format::node::{Child, Route};
 use crate::format::view::View;
@@ -201,9 +200,9 @@ pub(super) fn correct_read(
             progress.count_detour(LINK_WEIGHT);
             let route = Route::new(child, low, *link_high.unwrap_or_default());
             let position = interpolate(operation.job.get_probe().key, &route.low, &route.high);
-            let mut plan = ReadPlan::new(locator, operation.job.get_demand(), miss_count);
+            let mut plan = ReadPlan::new(locator, &operation.job, &mut operation.reads, miss_count);
             plan.post_route(&route, read.role, position);
-            push_reads(&mut operation.reads, plan)
+            plan.finish()
         }
         Miss::Elsewhere => {
             locator.fabric.count_event("read_rerouted");
@@ -240,12 +239,12 @@ pub(super) fn correct_read(
         _ => {
             locator.fabric.count_event("read_widened");
             progress.count_detour(WIDENING_WEIGHT);
-            let mut plan = ReadPlan::new(locator, operation.job.get_demand(), miss_count);
+            let mut plan = ReadPlan::new(locator, &operation.job, &mut operation.reads, miss_count);
             plan.post_window(Window::for_node(read.get_child()), read.role, 0);
             if operation.fresh_route.is_none() && read.role != Role::Linked {
                 plan.request_parent();
             }
-            push_reads(&mut operation.reads, plan)
+            plan.finish()
         }
     }
 }
@@ -257,13 +256,13 @@ fn read_surroundings(locator: &Locator, operation: &mut ReadOperation, read: &Le
     let route = locator.worker.cache.borrow().find_route(0, operation.job.get_probe());
     let route = route.filter(|route| route.child.pointer == child.pointer);
     operation.link_high = route.map(|route| Box::new(route.high));
-    let mut plan = ReadPlan::new(locator, operation.job.get_demand(), 1);
+    let mut plan = ReadPlan::new(locator, &operation.job, &mut operation.reads, 1);
     plan.post_window(Window::for_header(child), read.role, slot);
     plan.add_alternative();
     let slots = slot.saturating_sub(SURROUNDING_SLOTS)..slot + SURROUNDING_SLOTS + 1;
     plan.post_window(Window::for_slots(child, slots), read.role, slot);
     plan.request_parent();
-    push_reads(&mut operation.reads, plan)
+    plan.finish()
 }
 
 fn read_adjacent_slots(
@@ -274,12 +273,16 @@ fn read_adjacent_slots(
     slot_count: usize,
 ) -> Step {
     let demand = operation.job.get_demand();
-    let mut plan = ReadPlan::new(locator, demand, operation.progress.miss_count);
     let (child, role) = (read.get_child(), read.role);
+    let is_ahead = !demand.is_lookup() && demand.is_reverse == (step < 0);
+    // A scan goes on into the slots that it has read.
+    operation.reads.extend(Some(read).filter(|_| !demand.is_lookup() && !is_ahead));
+    let miss_count = operation.progress.miss_count;
+    let mut plan = ReadPlan::new(locator, &operation.job, &mut operation.reads, miss_count);
     if let Some(geometry) = child.geometry.filter(|_| demand.is_lookup()) {
         locator.lookup_margins.record_displacement(geometry);
     }
-    if !demand.is_lookup() && demand.is_reverse == (step < 0) {
+    if is_ahead {
         plan.add_margin(child, slot_count as f32);
         plan.post_grid(child, role, slot as f32 + 0.5, None);
     } else {
@@ -290,10 +293,8 @@ fn read_adjacent_slots(
             role,
             slot,
         );
-        // A scan goes on into the slots that it has read.
-        operation.reads.extend(Some(read).filter(|_| !demand.is_lookup()));
     }
-    push_reads(&mut operation.reads, plan)
+    plan.finish()
 }
 
 /// Goes on from a leaf with the low fence `low`, to its sibling `left` or to where the parent or
@@ -315,9 +316,7 @@ pub(super) fn step_left(
     let route = route.filter(|route| !probe.is_before(&route.low));
     let floor = route.as_ref().map(|route| route.low.clone());
     let miss_count = operation.progress.miss_count;
-    let location = route
-        .map(|route| locator.locate_probe(CachedRoute { route, position: None }, probe, is_fresh));
-    let mut plan = ReadPlan::new(locator, demand, operation.progress.miss_count);
+    let location = route.map(|route| locator.locate_in_route(route, probe, is_fresh));
     // An ascending scan comes back to this leaf. The parent does not name the leaves of a chain, so
     // each would cost another walk from its right end.
     if read.main.window.is_whole_node() && !demand.is_lookup() && !demand.is_reverse {
@@ -329,12 +328,13 @@ pub(super) fn step_left(
             ..read
         });
     }
+    let mut plan = ReadPlan::new(locator, &operation.job, &mut operation.reads, miss_count);
     match location {
         Some(Location::Grid { route, position }) if Probe::at(low).is_after(&route.high) => {
             let (child, role) =
                 if &route.high[..] == low { (left, role) } else { (route.child, Role::Routed) };
             let fence = plan.post_route(&Route { child, ..route }, role, position);
-            plan.post_following_leaves(fence.filter(|_| operation.reads.is_empty()));
+            plan.post_following_leaves(fence);
         }
         Some(Location::Tail { route, .. })
             if Probe::at(low).is_after(&route.high) && &route.high[..] != low =>
@@ -364,14 +364,7 @@ pub(super) fn step_left(
             }
         }
     }
-    push_reads(&mut operation.reads, plan)
-}
-
-/// Puts the reads of `plan` ahead of `reads`.
-pub(super) fn push_reads(reads: &mut super::operation::LeafReads, plan: ReadPlan<'_>) -> Step {
-    let (new_reads, step) = plan.finish();
-    reads.extend(new_reads);
-    step
+    plan.finish()
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use super::operation::{LeafRead, Role};
 use super::quiet_tails::{QuietPosition, QuietTails};
 use super::scan_estimate::ScanEstimate;
 use super::tails::{TailEstimate, TailLocation, Tails};
-use crate::cache::CachedRoute;
+use crate::cache::CachedChild;
 use crate::context::{Context, deref_to_context};
 use crate::format::forecast::Forecast;
 use crate::format::node::{Child, Route};
@@ -137,9 +137,10 @@ impl Locator {
         self.quiet_tails.borrow().locate_probe(route.child.pointer, &route.low, probe)
     }
 
+    /// Starts loading the forecast of `leaf` into the processor's cache, if it has one.
     #[inline]
-    pub(super) fn find_cached_route(&self, probe: Probe<'_>) -> Option<CachedRoute> {
-        Some(self.worker.cache.borrow().find_child(0, probe)?.to_cached_route())
+    pub(super) fn prefetch_forecast(&self, leaf: CachedChild<'_>) {
+        self.tails.borrow().prefetch_tail(leaf.get_child().pointer);
     }
 
     #[inline]
@@ -158,32 +159,48 @@ impl Locator {
             .predict_send_time()
     }
 
-    /// Returns where `probe` is, given the route that its parent has named. With `is_fresh`, the
-    /// parent has just been read.
+    /// Returns where `probe` is, if the cache has its leaf.
+    pub(super) fn locate_by_cache(&self, probe: Probe<'_>) -> Option<Location> {
+        Some(self.locate_in_leaf(self.worker.cache.borrow().find_child(0, probe)?, probe))
+    }
+
+    /// Returns where `probe` is, given the `leaf` that the cache names for it.
     #[inline]
-    pub(super) fn locate_probe(
+    pub(super) fn locate_in_leaf(&self, leaf: CachedChild<'_>, probe: Probe<'_>) -> Location {
+        match leaf.get_grid_position(probe.key) {
+            Some(position) => Location::Grid { route: leaf.to_route(), position },
+            None => (self.locate_by_forecast(leaf.get_child().pointer, probe, false))
+                .unwrap_or_else(|| self.locate_by_fences(leaf.to_route(), probe)),
+        }
+    }
+
+    /// Returns where `probe` is, given the `route` that its parent has named. With `is_fresh`, the parent has just
+    /// been read.
+    pub(super) fn locate_in_route(
         &self,
-        cached: CachedRoute,
+        route: Route,
         probe: Probe<'_>,
         is_fresh: bool,
     ) -> Location {
-        let CachedRoute { route, position } = cached;
-        // The cache rounds the position of any key in a tail down to 0 if the next run is far away.
-        let is_on_grid = |&position: &f32| {
-            position >= OPEN_RANGE_POSITION || position == 0.0 && probe.key == &route.low[..]
-        };
-        if let Some(position) = position.filter(is_on_grid) {
-            return Location::Grid { route, position };
+        (self.locate_by_forecast(route.child.pointer, probe, is_fresh))
+            .unwrap_or_else(|| self.locate_by_fences(route, probe))
+    }
+
+    #[inline]
+    fn locate_by_forecast(
+        &self,
+        tail: Pointer,
+        probe: Probe<'_>,
+        is_fresh: bool,
+    ) -> Option<Location> {
+        match self.tails.borrow().locate_probe(tail, probe, || self.predict_send_time(tail))? {
+            TailLocation::Linked { route, position } => Some(Location::Grid { route, position }),
+            TailLocation::Recent(estimate) => Some(Location::Forecast { tail, estimate }),
+            TailLocation::Earlier => (!is_fresh).then_some(Location::Unknown),
         }
-        let tail = route.child.pointer;
-        match self.tails.borrow().locate_probe(tail, probe, || self.predict_send_time(tail)) {
-            Some(TailLocation::Linked { route, position }) => {
-                return Location::Grid { route, position };
-            }
-            Some(TailLocation::Recent(estimate)) => return Location::Forecast { tail, estimate },
-            Some(TailLocation::Earlier) if !is_fresh => return Location::Unknown,
-            _ => {}
-        }
+    }
+
+    fn locate_by_fences(&self, route: Route, probe: Probe<'_>) -> Location {
         if let Some((child, position)) = route.search_directory(probe) {
             return Location::Grid { route: Route { child, ..route }, position };
         }

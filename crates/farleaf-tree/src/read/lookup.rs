@@ -21,6 +21,14 @@ enum Recipient {
     Task(Option<oneshot::Sender<Option<OwnedValue>>>),
 }
 
+/// A lookup that nobody waits for.
+impl Default for Lookup {
+    #[inline]
+    fn default() -> Self {
+        Self { key: Bytes::new(), recipient: Recipient::Task(None) }
+    }
+}
+
 impl Lookup {
     #[inline]
     pub(super) fn for_request(key: Bytes, id: RequestId) -> Self {

@@ -107,9 +107,9 @@ impl Reader {
         let Some(span) = span else {
             return complete_page(&self.context, id, Entries::default(), true, 0);
         };
-        let scan =
-            Scan::new(id, Page::new(span, is_reverse, limit), self.context.fabric.get_time());
-        self.scheduler.stage_operation(Job::Scan(scan));
+        let now = self.context.fabric.get_time();
+        self.scheduler
+            .stage_operation(|| Job::Scan(Scan::new(id, Page::new(span, is_reverse, limit), now)));
     }
 
     /// Posts the first read of the lookups and scans that were started since the last call.
@@ -123,8 +123,17 @@ impl Reader {
 
     /// Advances the lookups and scans whose reads have returned.
     pub(crate) fn poll_reads(&self, context: &mut task::Context<'_>) {
-        self.block_lookups.poll_lookups(context);
-        self.scheduler.poll_operations(context);
+        let members = 0..self.context.session.get_member_count();
+        members.clone().for_each(|member| while self.block_lookups.poll_batch(member, context) {});
+        // An operation may move to a queue that has been polled.
+        let mut has_advanced = true;
+        while std::mem::take(&mut has_advanced) {
+            for member in members.clone() {
+                while self.scheduler.poll_operation(member, context) {
+                    has_advanced = true;
+                }
+            }
+        }
     }
 
     /// Returns the stored form of the value of `key` if it is a reference to overflow nodes, and otherwise no

@@ -71,6 +71,7 @@ impl LeafRead {
 
 pub(super) type LeafReads = SmallVec<[LeafRead; 3]>;
 
+#[derive(Default)]
 pub(super) struct ReadOperation {
     pub(super) job: Job,
     pub(super) progress: Progress,
@@ -94,6 +95,13 @@ pub(super) struct ValueRequest {
 pub(super) enum Job {
     Lookup(Lookup),
     Scan(Scan),
+}
+
+impl Default for Job {
+    #[inline]
+    fn default() -> Self {
+        Self::Lookup(Lookup::default())
+    }
 }
 
 /// What an operation does next.
@@ -120,10 +128,16 @@ pub(super) enum Step {
 }
 
 impl ReadOperation {
+    /// Drops everything that the operation holds, so that another can use its memory.
     #[inline]
-    pub(super) fn new(job: Job) -> Box<Self> {
-        let (progress, reads, miss, link_high, fresh_route) = Default::default();
-        Box::new(Self { job, progress, reads, miss, link_high, fresh_route, value_request: None })
+    pub(super) fn clear(&mut self) {
+        self.job = Job::default();
+        self.reads.clear();
+        if self.reads.spilled() {
+            self.reads = LeafReads::new();
+        }
+        (self.progress, self.miss, self.link_high, self.fresh_route, self.value_request) =
+            Default::default();
     }
 
     /// Returns `false` if the request has timed out.

@@ -6,7 +6,9 @@
 use super::plan::Demand;
 use crate::entries::Entries;
 use crate::format::block::Block;
+use crate::format::block_chain::BlockChain;
 use crate::format::overflow::decode_reference;
+use crate::format::view::View;
 use crate::key::{KeyBuffer, Probe, copy_bytes, join_key};
 use crate::request::Span;
 
@@ -34,7 +36,14 @@ pub(super) struct Page {
     empty_block_count: usize,
 }
 
+/// Returns the last position of `span` in the order of a scan.
+#[inline]
+fn get_far_end(span: &Span, is_reverse: bool) -> Probe<'_> {
+    if is_reverse { Probe::at(&span.low) } else { Probe::below(&span.high) }
+}
+
 impl Page {
+    #[inline]
     pub(super) fn new(span: Span, is_reverse: bool, limit: usize) -> Self {
         Self {
             span,
@@ -60,8 +69,7 @@ impl Page {
 
     #[inline]
     pub(super) fn get_demand(&self) -> Demand<'_> {
-        let Span { low, high } = &self.span;
-        let far_end = if self.is_reverse { Probe::at(low) } else { Probe::below(high) };
+        let far_end = get_far_end(&self.span, self.is_reverse);
         let mut entry_count = self.count_missing() as f32;
         if self.empty_block_count > USUAL_EMPTY_BLOCKS && self.entries.is_empty() {
             let further_count = self.empty_block_count - USUAL_EMPTY_BLOCKS;
@@ -111,13 +119,56 @@ impl Page {
             let capacity = if is_at_end { count } else { self.limit.min(MAX_RESERVED_ENTRIES) };
             let byte_count =
                 (capacity * block.estimate_entry_bytes()).min(MAX_PAGE_BYTES * 17 / 16);
-            self.entries = Entries::with_capacity(capacity, byte_count);
-            self.entries.prefetch_capacity(MAX_PREFETCH_BYTES);
+            self.entries = Entries::for_page(capacity, byte_count, MAX_PREFETCH_BYTES);
         }
         let indexes = if self.is_reverse { end - count..end } else { start..start + count };
         if block.copy_entries(fence.get_padded(), indexes, self.is_reverse, &mut self.entries) {
             self.count_overflow_bytes(first_index);
         }
+    }
+
+    /// Appends the entries of `block`, which is in `slot` of `view` and covers the cursor, and of the blocks that continue
+    /// it and for which `is_current` holds. Returns the last block and its slot, and the number of all blocks and of
+    /// their entries.
+    #[inline(always)]
+    pub(super) fn emit_blocks<'a>(
+        &mut self,
+        view: &View<'a>,
+        (slot, mut block): (usize, Block<'a>),
+        is_current: impl Fn(&Block<'_>) -> bool,
+    ) -> ((usize, Block<'a>), [usize; 2]) {
+        // A buffer that is filled before it is returned would be moved as a whole.
+        let (fence, key, is_reverse) =
+            (&mut KeyBuffer::new(&[]), self.get_probe().key, self.is_reverse);
+        fence.replace_suffix(0, key, key.len());
+        let slot_step = if is_reverse { -block.get_slot_step() } else { block.get_slot_step() };
+        let mut chain =
+            BlockChain { slot, slot_step, fence, is_reverse, block_count: 0, entry_count: 0 };
+        loop {
+            self.emit_block(&block, chain.fence, chain.block_count > 0);
+            chain.block_count += 1;
+            chain.entry_count += block.get_entry_count();
+            if !self.is_finished() && !block.is_at_edge(is_reverse) && !self.entries.is_empty() {
+                let (far_end, max_count) =
+                    (get_far_end(&self.span, is_reverse), self.count_missing());
+                chain.copy_blocks(view, far_end, &mut self.entries, max_count);
+                (_, block) = view.parse_block(chain.slot).expect("the chain ends at a valid block");
+            }
+            if self.is_finished() || block.is_at_edge(is_reverse) {
+                break;
+            }
+            let slot = chain.slot.wrapping_add_signed(slot_step);
+            match view.get_block(slot, chain.fence.get_padded()) {
+                Some(next) if next.has_fence(is_reverse, chain.fence) && is_current(&next) => {
+                    (chain.slot, block) = (slot, next);
+                }
+                _ => break,
+            }
+        }
+        if !self.is_finished() {
+            self.move_cursor(chain.fence);
+        }
+        ((chain.slot, block), [chain.block_count, chain.entry_count])
     }
 
     #[cold]

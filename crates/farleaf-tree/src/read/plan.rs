@@ -5,10 +5,9 @@ use std::ops::Range;
 use farleaf_pool::layout::Pointer;
 
 use super::locator::{Location, Locator};
-use super::operation::{LeafRead, LeafReads, ReadOperation, Role, Step};
+use super::operation::{Job, LeafRead, LeafReads, ReadOperation, Role, Step};
 use super::quiet_tails::{MAX_QUIET_SLOTS, QuietPosition};
 use super::tails::TailEstimate;
-use crate::cache::CachedRoute;
 use crate::format::geometry::{FORECAST_BYTES, FORECAST_OFFSET, SlotGeometry};
 use crate::format::node::{Child, Route};
 use crate::key::{Probe, copy_bytes};
@@ -59,8 +58,9 @@ impl Demand<'_> {
 /// The reads that an operation posts at once.
 pub(super) struct ReadPlan<'a> {
     locator: &'a Locator,
-    /// In the order of their use.
-    reads: LeafReads,
+    /// Those of the operation. The new ones start at `first_index`, and are in the order of their use.
+    reads: &'a mut LeafReads,
+    first_index: usize,
     demand: Demand<'a>,
     /// The entries that the page needs beyond `reads`.
     missing_count: f32,
@@ -70,30 +70,28 @@ pub(super) struct ReadPlan<'a> {
 }
 
 impl<'a> ReadPlan<'a> {
+    /// Starts a plan whose reads are used before the other `reads` of `job`.
     #[inline]
-    pub(super) fn new(locator: &'a Locator, demand: Demand<'a>, miss_count: u32) -> Self {
+    pub(super) fn new(
+        locator: &'a Locator,
+        job: &'a Job,
+        reads: &'a mut LeafReads,
+        miss_count: u32,
+    ) -> Self {
+        let (demand, first_index) = (job.get_demand(), reads.len());
         let missing_count = locator.scan_estimate.add_margin(demand.entry_count);
-        Self {
-            locator,
-            reads: LeafReads::new(),
-            demand,
-            missing_count,
-            miss_count,
-            needs_parent: false,
-        }
+        Self { locator, reads, first_index, demand, missing_count, miss_count, needs_parent: false }
     }
 
     /// Posts a read of `window`, in which the probe is expected at `slot`.
     #[inline]
     pub(super) fn post_window(&mut self, window: Window, role: Role, slot: usize) {
-        let read = LeafRead::new(window.post_read(&self.locator.session));
-        let may_be_tail = role == Role::Tail || window.is_whole_node();
-        let sent_at = if may_be_tail {
-            self.locator.predict_send_time(window.child.pointer)
-        } else {
-            read.sent_at
-        };
-        self.reads.push(LeafRead { role, sent_at, slot: slot as u8, ..read });
+        self.reads.push(LeafRead::new(window.post_read(&self.locator.session)));
+        let read = self.reads.last_mut().expect("a read was pushed");
+        (read.role, read.slot) = (role, slot as u8);
+        if role == Role::Tail || window.is_whole_node() {
+            read.sent_at = self.locator.predict_send_time(window.child.pointer);
+        }
     }
 
     /// Makes the next read an alternative to the previous one.
@@ -246,8 +244,8 @@ impl<'a> ReadPlan<'a> {
     }
 
     /// Posts the reads for a probe that is in a tail with a forecast, or has just left it.
-    fn post_forecast(&mut self, tail: Pointer, estimate: TailEstimate) -> Option<Bytes> {
-        let TailEstimate { geometry, needs_forecast, .. } = estimate;
+    fn post_forecast(&mut self, tail: Pointer, estimate: &TailEstimate) -> Option<Bytes> {
+        let TailEstimate { geometry, needs_forecast, .. } = *estimate;
         let (child, is_lookup) = (Child::new(tail, Some(geometry)), self.demand.is_lookup());
         let leaf = estimate.leaf.as_ref().filter(|_| match is_lookup || self.miss_count > 0 {
             true => estimate.may_be_linked,
@@ -265,24 +263,27 @@ impl<'a> ReadPlan<'a> {
             return self.post_route(route, Role::Forecast(tail), *position).filter(|_| !reads_tail);
         }
         self.missing_count -= window.entry_count;
-        let low = estimate.low.filter(|low| self.demand.far_end.is_before(low));
-        low.filter(|_| self.demand.is_reverse && self.missing_count > 0.0)
+        let low =
+            estimate.low.as_ref().filter(|_| self.demand.is_reverse && self.missing_count > 0.0);
+        low.filter(|low| self.demand.far_end.is_before(low)).map(|low| copy_bytes(low))
     }
 
     /// Posts the reads for `location`. Returns the fence at which the scan needs the next leaf.
     #[inline]
     fn post_location(
         &mut self,
-        location: Location,
+        location: &Location,
         probe: Probe<'_>,
         is_fresh: bool,
     ) -> Option<Bytes> {
-        match location {
-            Location::Grid { route, position } => self.post_route(&route, Role::Routed, position),
-            Location::Tail { route, height } => {
-                self.post_open_tail(&route, (probe, height), is_fresh)
+        match *location {
+            Location::Grid { ref route, position } => {
+                self.post_route(route, Role::Routed, position)
             }
-            Location::Forecast { tail, estimate } => self.post_forecast(tail, estimate),
+            Location::Tail { ref route, height } => {
+                self.post_open_tail(route, (probe, height), is_fresh)
+            }
+            Location::Forecast { tail, ref estimate } => self.post_forecast(tail, estimate),
             Location::Whole(child) => {
                 self.post_window(Window::for_node(child), Role::Routed, 0);
                 None
@@ -291,76 +292,69 @@ impl<'a> ReadPlan<'a> {
         }
     }
 
-    /// Posts the reads of the leaves from `fence` on, until they probably hold the page.
+    /// Posts the reads of the leaves from `fence` on, until they probably hold the page, unless earlier reads may have them.
     #[inline]
     pub(super) fn post_following_leaves(&mut self, mut fence: Option<Bytes>) {
         let needs_parent = self.needs_parent;
-        while let Some(key) = fence.take().filter(|_| self.reads.len() < MAX_PARALLEL_READS) {
-            let probe = Probe { key: &key, is_below: self.demand.is_reverse };
-            let Some(cached) = self.locator.find_cached_route(probe) else { break };
-            fence = match self.locator.locate_probe(cached, probe, false) {
+        while let Some(key) = &fence
+            && self.first_index == 0
+            && self.reads.len() < MAX_PARALLEL_READS
+        {
+            let probe = Probe { key, is_below: self.demand.is_reverse };
+            fence = match &self.locator.locate_by_cache(probe) {
                 // An earlier read has the header of the tail, which proves the link or not.
-                Location::Forecast {
+                Some(Location::Forecast {
                     tail,
                     estimate: TailEstimate { leaf: Some((route, position)), .. },
-                } if self.demand.is_reverse => {
-                    self.post_route(&route, Role::Forecast(tail), position)
+                }) if self.demand.is_reverse => {
+                    self.post_route(route, Role::Forecast(*tail), *position)
                 }
-                location => self.post_location(location, probe, false),
+                Some(location) => self.post_location(location, probe, false),
+                None => None,
             };
         }
         self.needs_parent = needs_parent;
     }
 
-    /// Returns the reads in the order of [`ReadOperation::reads`], and the step that waits for them.
+    /// Puts the reads in the order of [`ReadOperation::reads`], and returns the step that waits for them.
     #[inline]
-    pub(super) fn finish(mut self) -> (LeafReads, Step) {
-        self.reads.reverse();
-        let step = match self.needs_parent {
-            _ if self.reads.is_empty() => Step::ReadParent,
+    pub(super) fn finish(self) -> Step {
+        let new_reads = &mut self.reads[self.first_index..];
+        new_reads.reverse();
+        match self.needs_parent {
+            _ if new_reads.is_empty() => Step::ReadParent,
             true => Step::WaitWithParent,
             false => Step::Wait,
-        };
-        (self.reads, step)
+        }
     }
 }
 
 /// Replaces the reads of `operation` by those that its fresh route, or else the cache, suggests.
 pub(super) fn post_by_cache(locator: &Locator, operation: &mut ReadOperation) -> Step {
     let probe = operation.job.get_probe();
-    let route = match &operation.fresh_route {
-        Some(route) => Some(CachedRoute { route: Route::clone(route), position: None }),
-        None => locator.find_cached_route(probe),
+    let location = match operation.fresh_route.as_deref() {
+        // The parent has passed over a marked child, whose keys this leaf takes.
+        Some(route) if probe.is_before(&route.low) => Some(Location::Whole(route.child)),
+        Some(route) => Some(locator.locate_in_route(route.clone(), probe, true)),
+        None => locator.locate_by_cache(probe),
     };
-    route.map_or(Step::ReadParent, |route| post_by_route(locator, operation, route))
+    location
+        .as_ref()
+        .map_or(Step::ReadParent, |location| post_by_location(locator, operation, location))
 }
 
-#[inline]
-fn post_by_route(locator: &Locator, operation: &mut ReadOperation, cached: CachedRoute) -> Step {
-    let (probe, is_fresh) = (operation.job.get_probe(), operation.fresh_route.is_some());
-    // The parent has passed over a marked child, whose keys this leaf takes.
-    let is_left_of_leaf = is_fresh && probe.is_before(&cached.route.low);
-    let location = match is_left_of_leaf {
-        true => Location::Whole(cached.route.child),
-        false => locator.locate_probe(cached, probe, is_fresh),
-    };
-    post_by_location(locator, operation, location)
-}
-
-#[inline]
+/// Replaces the reads of `operation` by those for `location`.
 pub(super) fn post_by_location(
     locator: &Locator,
     operation: &mut ReadOperation,
-    location: Location,
+    location: &Location,
 ) -> Step {
-    let (probe, is_fresh) = (operation.job.get_probe(), operation.fresh_route.is_some());
-    let mut plan =
-        ReadPlan::new(locator, operation.job.get_demand(), operation.progress.miss_count);
-    let fence = plan.post_location(location, probe, is_fresh);
+    let ReadOperation { job, reads, progress, fresh_route, .. } = operation;
+    reads.clear();
+    let mut plan = ReadPlan::new(locator, job, reads, progress.miss_count);
+    let fence = plan.post_location(location, job.get_probe(), fresh_route.is_some());
     plan.post_following_leaves(fence);
-    let (reads, step) = plan.finish();
-    operation.reads = reads;
-    step
+    plan.finish()
 }
 
 /// Posts the first reads of `operation`, as if it had just begun.

@@ -2,7 +2,7 @@
 
 use farleaf_fabric::Timestamp;
 
-use super::correction::{Progress, get_link_role, push_reads};
+use super::correction::{Progress, get_link_role};
 use super::empty_run::{EmptyRun, RESTARTS_PER_TIMEOUT};
 use super::locator::{Location, Locator};
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step, is_current};
@@ -12,9 +12,8 @@ use crate::context::Context;
 use crate::entries::Entries;
 use crate::format::block::Block;
 use crate::format::geometry::SlotGeometry;
-use crate::format::node::Child;
+use crate::format::node::{Child, Route};
 use crate::format::view::View;
-use crate::key::KeyBuffer;
 use crate::options::EngineOptions;
 use crate::pending::RequestId;
 use crate::request::Response;
@@ -64,50 +63,28 @@ impl Scan {
         self.started_at = now;
     }
 
-    /// Emits `block`, which is in `slot` and covers the cursor, and the blocks that continue it.
+    /// Emits the `first` block, which covers the cursor, and those that continue it.
     #[inline]
     pub(super) fn emit_blocks<'a>(
         &mut self,
         locator: &Locator,
         read: &LeafRead,
         view: &View<'a>,
-        mut slot: usize,
-        mut block: Block<'a>,
+        first: (usize, Block<'a>),
     ) -> Continuation {
-        let page = &mut self.page;
-        let (is_reverse, is_via_link) = (page.is_reverse, read.role == Role::Linked);
-        let step = if is_reverse { -block.get_slot_step() } else { block.get_slot_step() };
-        let is_at_edge =
-            |block: &Block<'_>| if is_reverse { block.is_first() } else { block.is_last() };
-        // A buffer that is filled before it is returned would be moved as a whole.
-        let (mut cursor, key) = (KeyBuffer::new(&[]), page.get_probe().key);
-        cursor.replace_suffix(0, key, key.len());
-        let (mut entry_count, mut block_count) = (block.get_entry_count(), 1);
-        page.emit_block(&block, &mut cursor, false);
-        while !page.is_finished() && !is_at_edge(&block) {
-            slot = slot.wrapping_add_signed(step);
-            match view.get_block(slot, &cursor) {
-                Some(next)
-                    if next.has_fence(is_reverse, &cursor)
-                        && is_current(locator, &next, is_via_link) =>
-                {
-                    block = next
-                }
-                _ => break,
-            }
-            page.emit_block(&block, &mut cursor, true);
-            (entry_count, block_count) = (entry_count + block.get_entry_count(), block_count + 1);
-        }
-        page.move_cursor(&cursor);
+        let is_current = |block: &Block<'_>| is_current(locator, block, read.role == Role::Linked);
+        let ((slot, block), [block_count, entry_count]) =
+            self.page.emit_blocks(view, first, is_current);
+        let is_reverse = self.page.is_reverse;
         if let Some(geometry) = read.get_child().geometry.filter(|_| read.role != Role::Tail) {
             locator.scan_estimate.record_blocks(geometry, entry_count, block_count);
         }
         match view.header.and_then(|header| header.left) {
-            _ if !is_at_edge(&block) && block.get_slot_step() < 0 => Continuation::Tail,
-            _ if !is_at_edge(&block) => Continuation::Slot {
+            _ if !block.is_at_edge(is_reverse) && block.get_slot_step() < 0 => Continuation::Tail,
+            _ if !block.is_at_edge(is_reverse) => Continuation::Slot {
                 child: Child::new(view.pointer, view.geometry),
                 role: read.role,
-                slot,
+                slot: slot.wrapping_add_signed(if is_reverse { -1 } else { 1 }),
             },
             Some(left) if is_reverse => {
                 Continuation::Link { left, role: get_link_role(read, view) }
@@ -155,10 +132,7 @@ pub(super) fn continue_scan(
     operation: &mut ReadOperation,
     continuation: Continuation,
 ) -> Step {
-    let ReadOperation { job: Job::Scan(scan), reads, .. } = operation else {
-        unreachable!("only a scan continues")
-    };
-    let (probe, demand) = (scan.page.get_probe(), scan.page.get_demand());
+    let ReadOperation { job, reads, .. } = operation;
     let (child, role, slot) = match continuation {
         Continuation::NextLeaf if !reads.is_empty() => return Step::Resume,
         Continuation::NextLeaf | Continuation::Tail => return post_by_cache(locator, operation),
@@ -169,14 +143,15 @@ pub(super) fn continue_scan(
         reads.truncate(index + 1);
         return Step::Resume;
     }
-    let location =
-        locator.find_cached_route(probe).map(|it| locator.locate_probe(it, probe, false));
+    if let Job::Scan(scan) = job {
+        scan.is_short |= slot.is_some() && role != Role::Tail;
+    }
+    let (location, demand) = (locator.locate_by_cache(job.get_probe()), job.get_demand());
     if location.is_none() && slot.is_none() && demand.entry_count > LONG_PAGE_ENTRIES {
         return Step::ReadParent;
     }
-    let mut plan = ReadPlan::new(locator, demand, 0);
+    let mut plan = ReadPlan::new(locator, job, reads, 0);
     if slot.is_some() {
-        scan.is_short |= role != Role::Tail;
         plan.add_margin(child, CONTINUATION_MARGIN);
     }
     let slot_count = child.geometry.map_or(1, SlotGeometry::get_slot_count) as f32;
@@ -184,12 +159,8 @@ pub(super) fn continue_scan(
         slot.map_or(slot_count, |slot| slot as f32 + if demand.is_reverse { 0.999 } else { 0.0 });
     match location {
         Some(Location::Grid { route, .. }) if route.child.pointer == child.pointer => {
-            let fence = plan.post_route(
-                &crate::format::node::Route { child, ..route },
-                role,
-                start / slot_count,
-            );
-            plan.post_following_leaves(fence.filter(|_| reads.is_empty()));
+            let fence = plan.post_route(&Route { child, ..route }, role, start / slot_count);
+            plan.post_following_leaves(fence);
         }
         // The left sibling ends another run.
         Some(Location::Tail { route, .. })
@@ -199,7 +170,7 @@ pub(super) fn continue_scan(
         }
         _ => plan.post_grid(child, role, start, None),
     }
-    push_reads(reads, plan)
+    plan.finish()
 }
 
 #[inline]

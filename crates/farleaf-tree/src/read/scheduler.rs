@@ -10,7 +10,6 @@ use std::task;
 
 use farleaf_fabric::{Purpose, prefetch};
 use futures::channel::oneshot;
-use smallvec::SmallVec;
 
 use super::advance::advance_operation;
 use super::correction::step_left;
@@ -22,21 +21,26 @@ use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::overflow::OverflowReader;
 use super::plan::{post_by_cache, post_by_location, restart_operation};
 use super::scan::LONG_PAGE_ENTRIES;
-use crate::cache::CachedRoute;
+use crate::cache::CachedChild;
 use crate::entries::OwnedValue;
-use crate::key::copy_bytes;
+use crate::key::{Probe, copy_bytes};
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
 use crate::routes::{LeftLink, Routes};
 use crate::write::Writer;
 
+/// Bound on the finished operations whose memory is kept for the next ones.
+const MAX_SPARE_COUNT: usize = 512;
+
+#[expect(clippy::vec_box, reason = "an operation moves from queue to queue")]
 pub(super) struct Scheduler {
     locator: Rc<Locator>,
     routes: Rc<Routes>,
     holder_reader: HolderReader,
     pub(super) overflow_reader: OverflowReader,
-    #[expect(clippy::vec_box, reason = "an operation moves from queue to queue")]
     staged_operations: RefCell<Vec<Box<ReadOperation>>>,
+    /// The last one has finished last, and is the likeliest to be in the processor's cache.
+    spare_operations: RefCell<Vec<Box<ReadOperation>>>,
     /// For each member, in the order of its frames.
     queues: Vec<RefCell<VecDeque<Box<ReadOperation>>>>,
 }
@@ -57,6 +61,7 @@ impl Scheduler {
                 OverflowReader::new(locator.clone(), envelopes, writer)
             },
             staged_operations: RefCell::default(),
+            spare_operations: RefCell::default(),
             queues: (0..locator.session.get_member_count()).map(|_| RefCell::default()).collect(),
             locator,
             routes,
@@ -69,14 +74,27 @@ impl Scheduler {
         key: &[u8],
     ) -> oneshot::Receiver<Option<OwnedValue>> {
         let (sender, receiver) = oneshot::channel();
-        self.start_operation(Job::Lookup(Lookup::for_task(copy_bytes(key), sender)));
+        let mut operation =
+            self.create_operation(|| Job::Lookup(Lookup::for_task(copy_bytes(key), sender)));
+        let step = restart_operation(&self.locator, &mut operation);
+        self.take_step(operation, step);
         receiver
     }
 
-    pub(super) fn start_operation(self: &Rc<Self>, job: Job) {
-        let mut operation = ReadOperation::new(job);
-        let step = restart_operation(&self.locator, &mut operation);
-        self.take_step(operation, step);
+    #[inline(always)]
+    pub(super) fn create_operation(&self, create_job: impl FnOnce() -> Job) -> Box<ReadOperation> {
+        let mut spares = self.spare_operations.borrow_mut();
+        let mut operation = spares.pop().unwrap_or_default();
+        spares.last().inspect(|next| prefetch::<ReadOperation>(next));
+        operation.job = create_job();
+        operation
+    }
+
+    fn recycle_operation(&self, mut operation: Box<ReadOperation>) {
+        if self.spare_operations.borrow().len() < MAX_SPARE_COUNT {
+            operation.clear();
+            self.spare_operations.borrow_mut().push(operation);
+        }
     }
 
     pub(super) fn take_step(self: &Rc<Self>, mut operation: Box<ReadOperation>, step: Step) {
@@ -95,7 +113,7 @@ impl Scheduler {
                     .borrow_mut()
                     .push_front(operation);
             }
-            Step::Finish => return,
+            Step::Finish => return self.recycle_operation(operation),
             Step::WaitWithParent | Step::ReadParent | Step::SkipLinks(_) | Step::AskHolder(_) => {
                 Purpose::Misdirected
             }
@@ -122,19 +140,11 @@ impl Scheduler {
         self.take_step(operation, next_step);
     }
 
-    /// Advances the operations whose reads have returned.
-    pub(super) fn poll_operations(self: &Rc<Self>, context: &mut task::Context<'_>) {
-        // An operation may move to a queue that has been polled.
-        while (0..self.queues.len())
-            .fold(false, |any, member| any | self.poll_queue(member, context))
-        {}
-    }
-
     /// Adds an operation to the group that [`Scheduler::route_operations`] starts. A group has at most
     /// [`PREFETCH_GROUP`] operations.
-    #[inline]
-    pub(super) fn stage_operation(self: &Rc<Self>, job: Job) {
-        self.staged_operations.borrow_mut().push(ReadOperation::new(job));
+    #[inline(always)]
+    pub(super) fn stage_operation(&self, create_job: impl FnOnce() -> Job) {
+        self.staged_operations.borrow_mut().push(self.create_operation(create_job));
     }
 
     pub(super) fn route_operations(self: &Rc<Self>) {
@@ -142,16 +152,16 @@ impl Scheduler {
         if staged.is_empty() {
             return;
         }
-        // The cache misses of these searches overlap, and those of the next ones are avoided.
-        let probes: SmallVec<[_; PREFETCH_GROUP]> =
-            staged.iter().map(|it| it.job.get_probe()).collect();
-        let mut routes: SmallVec<[_; PREFETCH_GROUP]> = probes.iter().map(|_| None).collect();
+        let (mut probes, mut leaves) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
+        probes.iter_mut().zip(&*staged).for_each(|(probe, it)| *probe = it.job.get_probe());
         let cache = self.locator.worker.cache.borrow();
-        cache.visit_leaves(&probes, |index, leaf| routes[index] = Some(leaf.to_cached_route()));
-        drop((cache, probes));
-        self.locator.record_cache_hits(routes.iter().flatten().count(), staged.len());
-        for (operation, route) in staged.drain(..).zip(routes) {
-            self.admit_operation(operation, route);
+        cache.visit_leaves(&probes[..staged.len()], |index, leaf| {
+            self.locator.prefetch_forecast(leaf);
+            leaves[index] = Some(leaf);
+        });
+        self.locator.record_cache_hits(leaves.iter().flatten().count(), staged.len());
+        for (operation, &leaf) in staged.drain(..).zip(&leaves) {
+            self.admit_operation(operation, leaf);
         }
     }
 
@@ -159,15 +169,15 @@ impl Scheduler {
     pub(super) fn admit_operation(
         self: &Rc<Self>,
         mut operation: Box<ReadOperation>,
-        route: Option<CachedRoute>,
+        leaf: Option<CachedChild<'_>>,
     ) {
         let (locator, probe) = (&self.locator, operation.job.get_probe());
         let id = operation.job.get_request_id().expect("only requests are admitted");
-        let location = route.map_or(Location::Unknown, |it| locator.locate_probe(it, probe, false));
+        let location = leaf.map_or(Location::Unknown, |leaf| locator.locate_in_leaf(leaf, probe));
         let Some(leaf) = location.get_leaf() else { return self.admit_descent(operation, id) };
         if locator.admit_to_link(id, locator.session.get_read_member(leaf.node)) {
             let _purpose = operation.job.get_purpose().enter();
-            let step = post_by_location(locator, &mut operation, location);
+            let step = post_by_location(locator, &mut operation, &location);
             self.take_step(operation, step);
         }
     }
@@ -194,34 +204,30 @@ impl Scheduler {
         read.main.get_member(&self.locator.session)
     }
 
-    /// Advances the first operations of `member` whose reads have returned. Returns whether there
-    /// were any.
-    fn poll_queue(self: &Rc<Self>, member: usize, context: &mut task::Context<'_>) -> bool {
-        let mut has_advanced = false;
-        loop {
-            let mut queue = self.queues[member].borrow_mut();
-            queue.get(2).inspect(|later| prefetch(&***later));
-            queue
-                .get(1)
-                .and_then(|next| next.reads.last())
-                .inspect(|it| it.main.read.prefetch_data());
-            let step = queue
-                .front_mut()
-                .and_then(|operation| advance_operation(&self.locator, operation, context));
-            let Some(step) = step else {
-                // A read that is repeated on its primary moves to the queue of that member.
-                let is_moved = |it: &mut Box<ReadOperation>| self.get_next_member(it) != member;
-                let Some(operation) = queue.pop_front_if(is_moved) else { return has_advanced };
-                let target = &self.queues[self.get_next_member(&operation)];
-                target.borrow_mut().push_back(operation);
-                has_advanced = true;
-                continue;
-            };
-            let operation = queue.pop_front().expect("the first operation has advanced");
-            drop(queue);
-            self.take_step(operation, step);
-            has_advanced = true;
+    /// Advances the first operation of `member` if its read has returned, and returns whether it has.
+    pub(super) fn poll_operation(
+        self: &Rc<Self>,
+        member: usize,
+        context: &mut task::Context<'_>,
+    ) -> bool {
+        let mut queue = self.queues[member].borrow_mut();
+        let Some(operation) = queue.front_mut() else { return false };
+        let Some(step) = advance_operation(&self.locator, operation, context) else {
+            // A read that is repeated on its primary moves to the queue of that member.
+            let is_moved = |it: &mut Box<ReadOperation>| self.get_next_member(it) != member;
+            let Some(operation) = queue.pop_front_if(is_moved) else { return false };
+            self.queues[self.get_next_member(&operation)].borrow_mut().push_back(operation);
+            return true;
+        };
+        let operation = queue.pop_front().expect("the first operation has advanced");
+        queue.get(2).inspect(|later| prefetch(&***later));
+        if let Some(next) = queue.get(1) {
+            next.reads.last().inspect(|it| it.main.read.prefetch_data());
+            self.locator.worker.pending.prefetch_requests(next.job.get_request_id().as_slice());
         }
+        drop(queue);
+        self.take_step(operation, step);
+        true
     }
 
     async fn route_by_parent(&self, operation: &mut ReadOperation) -> Step {

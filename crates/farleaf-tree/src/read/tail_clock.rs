@@ -58,6 +58,12 @@ impl TailClock {
         self.error * ERRORS_PER_MARGIN
     }
 
+    /// Returns whether the last sample is from a read that was sent at `time`.
+    #[inline]
+    pub(super) fn has_sample(&self, time: Timestamp) -> bool {
+        self.sampled_at == time
+    }
+
     /// Records that a read sent at `time` has seen `position`.
     pub(super) fn record_position(&mut self, position: f64, time: Timestamp) {
         if std::mem::replace(&mut self.sampled_at, time) == time {

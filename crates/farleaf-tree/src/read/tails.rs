@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::time::Duration;
 
-use farleaf_fabric::{SeededBug, Timestamp};
+use farleaf_fabric::{SeededBug, Timestamp, prefetch};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
@@ -265,11 +265,16 @@ impl Tail {
 
     /// Learns from the newest block of the tail, if `view` has it.
     fn record_top(&mut self, view: &View<'_>, sent_at: Timestamp) {
+        if !self.is_reversed && self.clock.has_sample(sent_at) {
+            return;
+        }
         let Some((slot, block)) = view.find_last_block(&self.prefix) else { return };
-        let position = self.get_position(Probe::at(&block.get_low(&self.prefix)));
-        if self.is_reversed && position.is_finite() {
-            self.lead += (position - self.clock.predict_position(sent_at) - self.lead) / 4.0;
-        } else if !self.is_reversed {
+        if self.is_reversed {
+            let position = self.get_position(Probe::at(&block.get_low(&self.prefix)));
+            if position.is_finite() {
+                self.lead += (position - self.clock.predict_position(sent_at) - self.lead) / 4.0;
+            }
+        } else {
             let share = block.get_entry_count() as f64 / self.get_block_capacity();
             let height = (slot as f64 + share) / self.count_leaf_slots();
             self.clock.record_position(self.linked_count as f64 + height, sent_at);
@@ -299,6 +304,11 @@ impl Tail {
 pub(super) struct Tails(FxHashMap<Pointer, Box<Tail>>);
 
 impl Tails {
+    #[inline]
+    pub(super) fn prefetch_tail(&self, tail: Pointer) {
+        self.0.get(&tail).inspect(|tail| prefetch::<Tail>(tail));
+    }
+
     /// Returns the leaf that `tail` is known to have linked for `key`, and the position in that.
     #[inline]
     pub(super) fn find_linked_leaf(&self, tail: Pointer, key: &[u8]) -> Option<(Child, f32)> {

@@ -1,0 +1,21 @@
+//! Appending to a queue whose memory is not in the processor's cache.
+
+use std::collections::VecDeque;
+
+use farleaf_fabric::prefetch_for_write;
+
+const PREFETCH_DISTANCE: usize = 4;
+
+/// Appends the result of `create`, and prefetches the memory of a later item.
+///
+/// The compiler builds an item on the stack, field by field, and then copies it in wider pieces. Such a load waits until
+/// every earlier store has reached the cache, which took a sixth of the time of a lookup.
+#[inline(always)]
+pub(crate) fn push_created<T>(queue: &mut VecDeque<T>, create: impl FnOnce() -> T) {
+    // `push_back_mut` then needs no path that drops its argument.
+    while queue.len() == queue.capacity() {
+        queue.reserve(1);
+    }
+    let item = std::ptr::from_mut(queue.push_back_mut(create()));
+    prefetch_for_write(item.wrapping_add(PREFETCH_DISTANCE).cast());
+}
