@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Inbox, Outbox, Session};
+use smallvec::SmallVec;
 
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::batch::BatchOwner;
@@ -31,6 +32,7 @@ use crate::format::node::ROOT;
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
 use crate::pending::RequestId;
+use crate::range_map::PREFETCH_GROUP;
 use crate::read::Reader;
 use crate::request::{Error, Request};
 use crate::routes::Routes;
@@ -190,14 +192,17 @@ impl Layers {
     pub(crate) fn start_requests(&self, ids: &[RequestId]) {
         let pending = &self.worker.pending;
         pending.prefetch_requests(ids);
+        let mut write_ids = SmallVec::new();
         for &id in ids.iter().filter(|&&id| pending.mark_running(id)) {
             match pending.find_refusal(id) {
-                None => self.start_request(id),
+                None => self.start_request(id, &mut write_ids),
                 Some(error) => self.refuse_request(id, error),
             }
         }
         self.reader.route_reads();
-        self.writer.start_block_writes();
+        if !write_ids.is_empty() {
+            self.writer.start_writes(&write_ids);
+        }
     }
 
     /// Fails a request with `error` once an empty read has proved that the epoch is still current. A later
@@ -211,18 +216,16 @@ impl Layers {
         });
     }
 
+    /// Starts a request, or adds it to `write_ids`.
     #[inline]
-    fn start_request(&self, id: RequestId) {
+    fn start_request(&self, id: RequestId, write_ids: &mut SmallVec<[RequestId; PREFETCH_GROUP]>) {
         let Some(request) = self.worker.pending.get_request(id) else { return };
         match &*request {
             Request::Get(_) => {
                 drop(request);
                 self.reader.restart_lookup(id);
             }
-            Request::Write(_) => {
-                drop(request);
-                self.writer.start_write(id);
-            }
+            Request::Write(_) => write_ids.push(id),
             Request::Batch(_) => {
                 drop(request);
                 self.batch_owner.start_batch(id);

@@ -18,6 +18,7 @@ use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerSta
 use crate::operation::{
     Operation, OperationResult, Origin, Redirect, RetryCause, complete_request,
 };
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Cause, Span};
 use crate::write_order::WriteOrder;
 
@@ -72,10 +73,25 @@ impl Delegator {
     #[inline]
     pub(crate) fn find_holder(&self, probe: Probe<'_>) -> Option<Destination> {
         let now = self.fabric.get_time();
-        self.hints
-            .borrow_mut()
-            .find_holder(probe, now)
-            .or_else(|| Some(Destination { holder: self.worker.proxy.get()?, is_redirected: true }))
+        self.hints.borrow_mut().find_holder(probe, now).or_else(|| self.get_proxy())
+    }
+
+    /// As [`Delegator::find_holder`] for up to [`PREFETCH_GROUP`] probes, whose cache misses overlap.
+    #[inline]
+    pub(crate) fn find_holders(
+        &self,
+        probes: &[Probe<'_>],
+    ) -> [Option<Destination>; PREFETCH_GROUP] {
+        let (holders, proxy) = (
+            self.hints.borrow_mut().find_holders(probes, self.fabric.get_time()),
+            self.get_proxy(),
+        );
+        holders.map(|holder| holder.or(proxy))
+    }
+
+    #[inline]
+    fn get_proxy(&self) -> Option<Destination> {
+        Some(Destination { holder: self.worker.proxy.get()?, is_redirected: true })
     }
 
     /// Returns the workers that this one has delegated to.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_fabric::{LeaseId, Timestamp, prefetch};
 
 use crate::key::Probe;
 
-use crate::range_map::RangeMap;
+use crate::range_map::{PREFETCH_GROUP, RangeMap};
 use crate::request::{Bytes, Span};
 
 /// The worker that probably holds the leaves of `span`.
@@ -18,6 +18,17 @@ struct Hint {
     redirected_until: Timestamp,
     /// This worker has named that successor.
     is_handoff: bool,
+}
+
+impl Hint {
+    /// Returns the holder, unless `probe` is left of the span. The hint then does not expire.
+    #[inline(always)]
+    fn use_for_probe(&mut self, probe: Probe<'_>, now: Timestamp) -> Option<Destination> {
+        (!probe.is_before(&self.span.low)).then(|| {
+            self.used_at = now;
+            Destination { holder: self.holder, is_redirected: now < self.redirected_until }
+        })
+    }
 }
 
 /// The worker to send an operation to.
@@ -82,9 +93,21 @@ impl Hints {
     /// Returns the worker to delegate `probe` to, and keeps its hint from expiring.
     #[inline]
     pub(super) fn find_holder(&mut self, probe: Probe<'_>, now: Timestamp) -> Option<Destination> {
-        let hint = self.find_hint(probe)?;
-        hint.used_at = now;
-        Some(Destination { holder: hint.holder, is_redirected: now < hint.redirected_until })
+        self.0.find_mut(probe)?.use_for_probe(probe, now)
+    }
+
+    /// As [`Hints::find_holder`] for up to [`PREFETCH_GROUP`] probes, whose cache misses overlap.
+    #[inline]
+    pub(super) fn find_holders(
+        &mut self,
+        probes: &[Probe<'_>],
+        now: Timestamp,
+    ) -> [Option<Destination>; PREFETCH_GROUP] {
+        let (cursors, mut holders) = (self.0.seek_group(probes, prefetch), [None; PREFETCH_GROUP]);
+        for ((holder, cursor), &probe) in holders.iter_mut().zip(&cursors).zip(probes) {
+            *holder = cursor.and_then(|cursor| self.0.get_mut(cursor).use_for_probe(probe, now));
+        }
+        holders
     }
 
     /// Returns the worker that has just taken over the range of `probe`, and that range.

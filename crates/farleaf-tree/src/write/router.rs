@@ -12,7 +12,7 @@ use super::batch::BatchCommitter;
 use super::block::BlockWriter;
 use super::combiner::Combiner;
 use crate::context::{Context, deref_to_context};
-use crate::delegation::{Delegator, ParkedWrites, Responder, WithheldWrites};
+use crate::delegation::{Delegator, Destination, ParkedWrites, Responder, WithheldWrites};
 use crate::key::Probe;
 use crate::locks::{LockTable, NodeLockState};
 use crate::operation::{Operation, Redirect, Sender};
@@ -82,12 +82,18 @@ impl Writer {
         writer
     }
 
-    /// Starts a write. The caller follows it with [`Writer::start_block_writes`].
+    /// Starts up to `PREFETCH_GROUP` pending writes, whose cache misses overlap.
+    pub(crate) fn start_writes(self: &Rc<Self>, ids: &[RequestId]) {
+        // If this worker holds a leaf after all, the answer corrects the hint.
+        let holders =
+            self.worker.pending.with_write_keys(ids, |probes| self.delegator.find_holders(probes));
+        ids.iter().zip(holders).for_each(|(&id, holder)| self.start_write(id, holder));
+        self.start_block_writes();
+    }
+
     #[inline]
-    pub(crate) fn start_write(self: &Rc<Self>, id: RequestId) {
+    fn start_write(self: &Rc<Self>, id: RequestId, holder: Option<Destination>) {
         let Some(write) = self.worker.pending.get_write(id) else { return };
-        // If this worker holds the leaf after all, the answer corrects the hint.
-        let holder = self.delegator.find_holder(Probe::at(&write.key));
         if holder.is_none()
             && self.block_writer.accepts_write(write.to_ref())
             && self.locks.find_held_leaf(Probe::at(&write.key)).is_none()
@@ -129,7 +135,7 @@ impl Writer {
 
     /// Starts the writes to cold leaves for which there is room.
     #[inline]
-    pub(crate) fn start_block_writes(self: &Rc<Self>) {
+    fn start_block_writes(self: &Rc<Self>) {
         self.block_writer.start_writes(|id| self.route_request(id));
     }
 
