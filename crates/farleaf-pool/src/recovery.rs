@@ -35,7 +35,7 @@ const FIRST_LIST_READ_WORDS: usize = 128;
 const MIN_ROLLBACK_CONCURRENCY: usize = 256;
 /// The locks without a commit are freed this many at a time. Each takes about 100 bytes.
 const UNLOCK_CONCURRENCY: usize = 16_384;
-/// Bound on the nodes of one lease that are repaired at a time. Each repair takes locks.
+/// Bound on the nodes of one lease that are repaired at a time. Each repair takes locks, and large lock lists allow more.
 const REPAIR_CONCURRENCY: usize = 64;
 /// A search of all allocation tables settles the claims of this many at a time.
 const SEARCHED_TABLE_COUNT: usize = 1024;
@@ -418,7 +418,8 @@ impl Session {
         let is_settled = Cell::new(true);
         let record_result =
             async |pointer| is_settled.set(settle(pointer).await && is_settled.get());
-        stream::iter(claims).for_each_concurrent(REPAIR_CONCURRENCY, record_result).await;
+        let concurrency = REPAIR_CONCURRENCY.max(self.get_lock_budget() / 16);
+        stream::iter(claims).for_each_concurrent(concurrency, record_result).await;
         is_settled.get()
     }
 
