@@ -1,5 +1,6 @@
 //! The result of a benchmark, as JSON and as text. docs/workloads.md defines each field.
 
+mod eviction;
 mod fault;
 mod text;
 
@@ -18,6 +19,7 @@ use crate::record::{KindRecord, Record};
 use crate::scenario::Kind;
 use crate::search::Measurement;
 use crate::trace::TraceReport;
+use eviction::EvictionReport;
 pub(crate) use fault::{FaultReport, Injection, measure_faults};
 
 pub(crate) type ByKind = BTreeMap<Kind, f64>;
@@ -108,6 +110,8 @@ pub(crate) struct StepReport {
     delegated_by_generator: Vec<u64>,
     counters: BTreeMap<String, u64>,
     events: BTreeMap<String, u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    eviction: Option<EvictionReport>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) timeline: Vec<SecondReport>,
 }
@@ -234,6 +238,7 @@ impl Report {
         let (served, trims) = (&record.served_counts, &record.get_kind(Kind::Trim).latency_us);
         let stops = &record.findings.stop_points;
         let served_mean = served.iter().sum::<u64>().max(1) as f64 / served.len().max(1) as f64;
+        let timeline = list_seconds(record, &servers.used_bytes);
         StepReport {
             rate: step.rate,
             duration_seconds: step.duration.as_secs_f64(),
@@ -276,7 +281,8 @@ impl Report {
             delegated_by_generator: served.clone(),
             counters,
             events,
-            timeline: list_seconds(record, &servers.used_bytes),
+            eviction: EvictionReport::measure(&timeline, self.p99_limit_ms),
+            timeline,
         }
     }
 

@@ -239,6 +239,12 @@ pub(crate) struct TraceReport {
     wire_bytes: Counters,
 }
 
+impl TraceReport {
+    pub(crate) fn has_event(&self, name: &str) -> bool {
+        self.events.contains_key(name)
+    }
+}
+
 /// The traces of some seconds, each with its number. They print as tables.
 pub(crate) struct TraceTables<'a>(pub(crate) Vec<(usize, &'a TraceReport)>);
 

@@ -220,6 +220,8 @@ impl Display for Report {
             self.write_headline(output)?;
         }
         self.faults.iter().try_for_each(|fault| fault.fmt(output))?;
+        let mut evictions = self.steps.iter().filter_map(|step| step.eviction.as_ref());
+        evictions.try_for_each(|eviction| write_field(output, "Eviction", eviction))?;
         if let Some(bytes) = self.pool_bytes_per_entry {
             write_field(output, "Memory", format_args!("{bytes:.1} bytes per entry, both copies"))?;
         }
