@@ -48,6 +48,7 @@ A handoff declines the queue of its range. The successor takes the retries for t
 | Rule | Reason |
 | --- | --- |
 | The busiest range of a holder stays. | Moving it lowers no maximum that moving the others would not. In the run with 64 workers, the move of the largest depot to the home of its tail tripled p99 for a second. |
+| A single range below 40,000 operations per second still moves to the home of its tail. | With 200 workers nearly every range is the busiest of its holder. Keeping them all raised the frames of an insert from 5.8 to 6.2. |
 | A range moves only for a gain of 40% until it has been measured for 1.8 s. | A cold start must still spread the ranges of the first writer at once. |
 | Smaller gains move one range per interval. | The homes change with each epoch, and most ranges then move. |
 

@@ -60,11 +60,11 @@ fn insert_until_handoff(cluster: &mut Cluster, workers: &[HostId]) -> HostId {
 
 /// In most seeds the home of the first holder is not the primary of the tail.
 #[test]
-fn the_only_range_of_a_holder_stays() {
+fn a_busy_range_stays_with_its_first_holder() {
     for seed in 0..4 {
         let mut options = BenchmarkOptions::new("single-tail", NetworkProfile::Slow);
         (options.fleet.worker_count, options.fleet.entry_count) = (6, 10_000);
-        (options.server_count, options.rate, options.seed) = (6, 20_000.0, seed);
+        (options.server_count, options.rate, options.seed) = (6, 80_000.0, seed);
         (options.warmup, options.duration) = (Duration::ZERO, Duration::from_secs(3));
         let report = run_benchmark(&options).unwrap();
         assert_eq!(report.step.counters.events.get("leaf_handed_off"), None, "seed {seed}");
