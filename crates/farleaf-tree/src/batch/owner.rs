@@ -22,6 +22,9 @@ use crate::request::{
 
 /// Bounds the keys of the running batches, and so their steps, which pass the requests that wait for admission.
 const MAX_RUNNING_KEYS: usize = 4096;
+/// After this many failures, the envelopes of an attempt are left to whoever meets them. Batches on an unreadable
+/// leaf would otherwise keep all permits.
+const MAX_REMOVAL_COUNT: usize = 3;
 
 pub(crate) struct BatchOwner {
     context: Rc<Context>,
@@ -139,7 +142,7 @@ impl BatchOwner {
         self.worker.pending.complete(request, Ok(Response::Batch(outcome)), None);
     }
 
-    /// Returns whether `request` has its result. Afterwards no key has an envelope of the attempt.
+    /// Returns whether `request` has its result.
     async fn run_attempt(&self, request: RequestId, keys: &[Bytes]) -> bool {
         self.attempt_count.update(|count| count + 1);
         let id = BatchId { lease: self.session.get_lease_id(), sequence: self.attempt_count.get() };
@@ -159,7 +162,10 @@ impl BatchOwner {
                 true
             }
         };
-        while attempt.remove_envelopes().await.is_err_and(|error| error != Error::DataLost) {
+        for _ in 0..MAX_REMOVAL_COUNT {
+            if attempt.remove_envelopes().await.is_ok() {
+                break;
+            }
             self.session.back_off(u32::MAX).await;
         }
         has_result

@@ -7,7 +7,7 @@ use farleaf_membership::observe;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, Image, RequiredEvent, ServerId};
-use farleaf_tree::{Entries, Request};
+use farleaf_tree::{Entries, MAX_BATCH_OPERATIONS, Request, WriteBatch};
 
 use super::{
     ENTRY_COUNT, EVICTED, SPARE, assert_unchanged_values, create_four_members, read_all_values,
@@ -146,4 +146,22 @@ fn a_mark_on_an_inner_node_a_table_or_a_large_value_blocks_no_read() {
     assert!(marked_count > 0);
     let reader = cluster.connect_worker();
     assert!(!read_all_values(&mut cluster, reader).contains(&None));
+}
+
+#[test]
+fn a_batch_on_an_unreadable_leaf_does_not_keep_later_batches_from_running() {
+    let (mut cluster, worker, image) = interrupt_puts(0, Direction::Requests, true);
+    let unreadable = list_unreadable_indexes(&read_resolved_values(&mut cluster, worker));
+    // This batch takes all permits of its worker.
+    let (anchor, mut batch) = (create_key(unreadable[0]), WriteBatch::new());
+    batch.put(anchor, "new");
+    (1..MAX_BATCH_OPERATIONS).for_each(|index| _ = batch.put(format!("key {index}"), "new"));
+    assert!(cluster.execute(worker, Request::Batch(batch)).is_err());
+    let create_read = |index| Request::Batch(WriteBatch::new().get(create_key(index)).clone());
+    let indexes = (0..ENTRY_COUNT).step_by(ENTRY_COUNT as usize / 20);
+    let tags = Vec::from_iter(indexes.map(|index| cluster.submit(worker, create_read(index))));
+    assert!(tags.into_iter().any(|tag| cluster.wait_for_completion(tag).result.is_ok()));
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    cluster.network.restart_server(SPARE);
+    cluster.finish();
 }
