@@ -31,3 +31,9 @@ Each commit adds one entry to a local queue, and no verb.
 **Tests.** `scenarios/salvage/former_members.rs`: `a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member`,
 `a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key`, `commits_in_flight_at_the_eviction_change_no_answer`,
 `random_stops_and_a_crash_change_only_the_listed_ranges`.
+
+## A scan that got `NoBackup` after the recovery
+
+That test once failed because a scan got `NoBackup` after the recovery. With 70 MiB per server, 200 further seeds did not reproduce it. With 7 MiB, 56 of 300 did: the copies finish between the faults,
+the pool evicts two servers, and shards with marked leaves have no backup. The test called the salvage without `restore_backups`, the last step of `farleaf recover`, which readmits those servers.
+With that step none of the 300 fails. The test now has the step and both capacities.

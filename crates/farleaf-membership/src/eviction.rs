@@ -60,14 +60,19 @@ impl PartialLease {
         }
         self.post_vote(vote);
         let recent_until = self.fabric.get_time() + get_silence_timeout(&self.fabric);
+        // A server with a backlog is silent to many workers, but it answers the others. That seldom hits all
+        // servers of a zone at once, and the workers of a lost zone count against the vote until their leases end.
+        let may_be_backlog =
+            self.list_missing().len() == 1 || !self.list_zone_votes().contains(&vote);
         let (mut cancellation, mut previous) = (pin!(cancellation), None::<Tally>);
         loop {
             let count = async {
                 if let Some(tally) = &previous {
                     self.wait_for_next_count(tally, self.fabric.get_time() < recent_until).await;
                 }
-                // A server with a backlog is silent to many workers, but it answers the others.
-                let is_strict = get_error().is_silence() && self.fabric.get_time() < recent_until;
+                let is_strict = may_be_backlog
+                    && get_error().is_silence()
+                    && self.fabric.get_time() < recent_until;
                 self.count_votes(vote, is_strict).await
             };
             let mut tally = match select(cancellation.as_mut(), pin!(count)).await {

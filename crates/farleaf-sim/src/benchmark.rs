@@ -69,6 +69,8 @@ pub struct BenchmarkOptions {
     pub fleet: FleetOptions,
     /// The number of memory servers.
     pub server_count: usize,
+    /// The number of their zones, or 0.
+    pub zone_count: usize,
     /// The capacity of all of them together. Only the pages that are written take memory.
     pub capacity_bytes: u64,
     /// The least time from a request to its reply.
@@ -123,6 +125,7 @@ impl BenchmarkOptions {
                 batch_interval: Duration::from_micros(200),
             },
             server_count: 12,
+            zone_count: 0,
             capacity_bytes: 12 << 30,
             round_trip: Duration::from_micros(600),
             link_speed: create_speed(2, 3_000_000_000),
@@ -206,6 +209,7 @@ impl BenchmarkOptions {
     fn create_cluster(&self) -> Cluster {
         let mut options = ClusterOptions { server_count: self.server_count, ..Default::default() };
         options.network.round_trip = SETUP_ROUND_TRIP;
+        options.network.zone_count = self.zone_count;
         options.network.jitter_percent = 30;
         options.network.batches_frames = true;
         options.network.memory.capacity_bytes = self.capacity_bytes / self.server_count as u64;

@@ -172,6 +172,7 @@ pub struct Network {
     hosts: Vec<Host>,
     servers: Vec<Server>,
     pipes: Slab<Pipe>,
+    /// In order, since the partition of a large fleet has thousands.
     cuts: Vec<Cut>,
     /// With the time at which it was set.
     link_variation: Option<(LinkVariation, Timestamp)>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Direction::*, HostId, Network, Pipe, ServerId};
 
 /// One direction of the traffic between hosts and servers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Direction {
     /// From hosts to servers.
     Requests,
@@ -14,7 +14,7 @@ pub enum Direction {
 }
 
 /// A set of paths on which frames are held back until it is healed. `None` matches everything.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cut {
     /// The host at one end.
     pub host: Option<HostId>,
@@ -111,12 +111,12 @@ impl Network {
 
     /// Holds back the frames that match `cut`, those in transit included.
     pub fn add_cut(&mut self, cut: Cut) {
-        self.cuts.push(cut);
+        self.cuts.insert(self.cuts.partition_point(|other| *other < cut), cut);
     }
 
     /// Undoes one [`Network::add_cut`]. The frames that were held back arrive late.
     pub fn heal_cut(&mut self, cut: Cut) {
-        if let Some(index) = self.cuts.iter().position(|other| *other == cut) {
+        if let Ok(index) = self.cuts.binary_search(&cut) {
             self.cuts.remove(index);
         }
         self.schedule_all_channels();
@@ -142,11 +142,13 @@ impl Network {
     }
 
     pub(super) fn is_cut(&self, host: HostId, server: ServerId, direction: Direction) -> bool {
-        self.cuts.iter().any(|cut| {
-            cut.host.is_none_or(|cut_host| cut_host == host)
-                && cut.server.is_none_or(|cut_server| cut_server == server)
-                && cut.direction.is_none_or(|cut_direction| cut_direction == direction)
-        })
+        let create_pattern = |mask: u8| Cut {
+            host: Some(host).filter(|_| mask & 1 != 0),
+            server: Some(server).filter(|_| mask & 2 != 0),
+            direction: Some(direction).filter(|_| mask & 4 != 0),
+        };
+        !self.cuts.is_empty()
+            && (0..8).any(|mask| self.cuts.binary_search(&create_pattern(mask)).is_ok())
     }
 
     pub(super) fn find_pipes(&self, predicate: impl Fn(&Pipe) -> bool) -> Vec<usize> {

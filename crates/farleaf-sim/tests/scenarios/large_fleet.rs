@@ -4,6 +4,8 @@
 //! with an eighth of the reference bandwidth, and the workload has 16 depots. Where the others take the
 //! load of one memory server, the pool and its peak rate are twice as large.
 
+mod zones;
+
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
@@ -26,6 +28,17 @@ const LARGE_POOL_SIZE: usize = 8;
 const LARGE_POOL_RATE: f64 = 2.0 * USUAL_RATE;
 const VICTIM: ServerId = ServerId(4);
 
+fn create_options(server_count: usize, entry_count: u64) -> BenchmarkOptions {
+    let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
+    options.fleet.overrides = vec![format!("depot_count = {}", 4 * server_count)];
+    options.fleet.entry_count = entry_count;
+    options.fleet.batch_interval = 8 * MILLISECOND;
+    options.fleet.write_timeout = 5 * SECOND;
+    options.server_count = server_count;
+    options.link_speed.bytes_per_second /= 8;
+    options
+}
+
 struct Fleet {
     cluster: Cluster,
     runner: WorkloadRunner,
@@ -38,14 +51,13 @@ impl Fleet {
         preloads_cache: bool,
         capacity_bytes: Option<u64>,
     ) -> Self {
-        let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
-        options.fleet.overrides = vec![format!("depot_count = {}", 4 * server_count)];
-        options.fleet.entry_count = entry_count;
-        options.fleet.batch_interval = 8 * MILLISECOND;
-        options.fleet.write_timeout = 5 * SECOND;
-        (options.server_count, options.preloads_cache) = (server_count, preloads_cache);
-        options.link_speed.bytes_per_second /= 8;
+        let mut options = create_options(server_count, entry_count);
+        options.preloads_cache = preloads_cache;
         options.capacity_bytes = capacity_bytes.unwrap_or(options.capacity_bytes);
+        Self::from_options(&options)
+    }
+
+    fn from_options(options: &BenchmarkOptions) -> Self {
         let (mut cluster, _) = options.load_cluster().unwrap();
         let runner = options.start_workers(&mut cluster).unwrap();
         Self { cluster, runner }

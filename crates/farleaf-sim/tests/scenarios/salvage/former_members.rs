@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::{Epoch, SeededBug};
-use farleaf_membership::{RecoveryRisk, force_drain_server};
+use farleaf_membership::{RecoveryRisk, force_drain_server, restore_backups};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
 use farleaf_tree::{Cause, Error, RecoveryOptions, Response};
@@ -575,9 +575,9 @@ fn rollbacks_in_a_shard_without_a_backup_change_no_answer() {
 
 /// Stops one or two members at random points of a random workload, and then loses another. Only the
 /// listed ranges may vanish from the history.
-fn run_random_faults(seed: u64) {
+fn run_random_faults(seed: u64, capacity_mib: u64) {
     let RandomRun { mut cluster, mut load, workers, servers, mut random } =
-        RandomRun::start(seed, 70, 4..7, None);
+        RandomRun::start(seed, capacity_mib, 4..7, None);
 
     load.budget = 3000;
     let mut images = Vec::new();
@@ -593,6 +593,9 @@ fn run_random_faults(seed: u64) {
     images.iter().for_each(|(server, it)| cluster.network.resume_server(*server, it.as_ref()));
     let report = run_recovery(&mut cluster, FORCE);
     assert_eq!(report.refusal, None);
+    // `farleaf recover` ends with this step. Until then, a marked leaf in a shard without a backup is unavailable.
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.run_task(async move |fabric| restore_backups(&fabric, &addresses).await).unwrap();
     scan_around(&mut cluster, workers[1], &report.lost_ranges);
     accept_loss(&mut cluster);
     load.run_requests(&mut cluster, 500);
@@ -601,5 +604,7 @@ fn run_random_faults(seed: u64) {
 
 #[test]
 fn random_stops_and_a_crash_change_only_the_listed_ranges() {
-    (0..20).for_each(run_random_faults);
+    (0..20).for_each(|seed| run_random_faults(seed, 70));
+    // A small pool finishes its copies between the faults, and so evicts members until shards have no backup.
+    (0..40).for_each(|seed| run_random_faults(seed, 7));
 }
