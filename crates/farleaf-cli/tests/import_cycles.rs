@@ -11,13 +11,7 @@ const KNOWN_CYCLIC_MODULES: &[(&str, &str)] = &[
     ("farleaf-bench", "request scenario unfinished view workload ycsb"),
     ("farleaf-chaos", "recorder report timeline"),
     ("farleaf-fabric", "fabric link tasks ticket"),
-    (
-        "farleaf-membership",
-        "admin admission attempt avoidance change commit_log configuration contact copy error \
-         format heartbeat identity joiner lease lease_tables metadata placement \
-         pool_identity readiness report restore_state risk slots slowness starts suspicion \
-         transfers upkeep veto",
-    ),
+    ("farleaf-membership", "attempt contact identity joiner lease starts veto"),
     ("farleaf-memory", "event_loop leases memory metrics peer redo server waiter"),
     (
         "farleaf-pool",

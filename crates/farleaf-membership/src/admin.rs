@@ -1,4 +1,4 @@
-//! Adds and drains servers.
+//! The changes that an operator requests, such as the addition and the drain of a server.
 //!
 //! These functions copy shards and propose changes themselves, so they need no compute server and
 //! no engine beside them. Running compute servers share the work, and finish it if the caller
@@ -14,6 +14,7 @@ use futures::future::{Either, select};
 
 use super::admission::{check_usable_link, prepare_admission, prepare_readmission};
 use super::change::{Change, Room};
+use super::configuration::RestoreState;
 use super::contact::Contact;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::heartbeat::TICK;
@@ -167,6 +168,28 @@ pub async fn restore_backups(fabric: &Rc<Fabric>, addresses: &[String]) -> Resul
         Ok(lease.prepare_seal(seal).await?.map_or(Step::Done, Step::Propose))
     };
     run_steps(&joiner, plan_step).await
+}
+
+/// Changes the restore state of the pool `pool_id` from `expected` to `new`, in a new epoch. Returns
+/// `false` if `addresses` lead to another pool, or the pool is in another state.
+pub async fn swap_restore_state(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    pool_id: u64,
+    expected: RestoreState,
+    new: RestoreState,
+) -> Result<bool, AdminError> {
+    let (joiner, mut is_swapped) = (Joiner::new(fabric.clone(), addresses.to_vec()), false);
+    let plan_step = async |lease: &Lease| {
+        let state = (lease.configuration.pool_id, lease.configuration.restore);
+        is_swapped = state == (pool_id, new);
+        Ok(match !is_swapped && state == (pool_id, expected) {
+            true => Step::Propose(Change::SetRestoreState(new)),
+            false => Step::Done,
+        })
+    };
+    run_steps(&joiner, plan_step).await?;
+    Ok(is_swapped)
 }
 
 /// Returns whether the new server is a member, and `old_address` is not another name of a member.

@@ -18,12 +18,11 @@ pub(super) use self::shrinking::Room;
 pub(super) use self::zones::ZoneAssignment;
 use super::configuration::{
     Configuration, EvictedServer, LossRecord, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES,
-    MAX_MEMBERS, MAX_SHARDS, MIN_MEMBERS, Member, Purpose, Replica, Role, Seal, Shard, Transfer,
+    MAX_MEMBERS, MAX_SCRATCH_SLOTS, MAX_SHARDS, MIN_MEMBERS, Member, Purpose, Replica,
+    RestoreState, Role, Seal, Shard, Transfer,
 };
 use super::error::ChangeError;
-use super::metadata::MAX_SCRATCH_SLOTS;
 use super::placement::{Extents, Load, PlannedMove, choose_geometry};
-use super::restore_state::RestoreState;
 
 /// Bounds the time that one plan takes to compute.
 const MAX_PLANNED_MOVES: usize = 256;

@@ -1,23 +1,24 @@
 //! The members of a pool and the replicas of its shards, in one epoch.
 
+mod restore_state;
 mod zones;
 
 use std::sync::Arc;
 
 use farleaf_fabric::control::ServerInfo;
-use farleaf_fabric::{Epoch, FormatLevel, Incarnation, Zone};
+use farleaf_fabric::{Epoch, FormatLevel, Incarnation, LeaseId, Zone};
 use farleaf_layout::ChecksumKey;
 use farleaf_layout::Geometry;
 use serde::{Deserialize, Serialize};
 
-use super::restore_state::RestoreState;
-use super::transfers::Progress;
+pub use self::restore_state::{RestorePhase, RestoreState};
 
 /// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
 pub(super) const MIN_MEMBERS: usize = 3;
 pub(super) const MAX_MEMBERS: usize = 128;
 pub(super) const MAX_SHARDS: usize = 12_288;
 pub(super) const MAX_EXTENTS: u32 = 16_384;
+pub(super) const MAX_SCRATCH_SLOTS: u32 = 16_384;
 /// Beyond this many evicted addresses, the oldest is forgotten. One eviction removes fewer.
 pub(super) const MAX_EVICTED_ADDRESSES: usize = MAX_MEMBERS / 2;
 /// A host name of 253 bytes, a colon and a port.
@@ -175,6 +176,13 @@ impl Transfer {
         let Purpose::Precopy(role) = self.purpose else { return None };
         Some(Self { purpose: Purpose::Move(role), ..self })
     }
+}
+
+/// The marker and the copy lock of a transfer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub(super) is_complete: bool,
+    pub(super) lock_holder: Option<LeaseId>,
 }
 
 /// A replica on a [`FormerMember`].

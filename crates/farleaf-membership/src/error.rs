@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Epoch, FormatLevel, Link, LinkError, Zone};
 
-use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MIN_MEMBERS};
-use super::metadata::MAX_SCRATCH_SLOTS;
-use super::risk::RecoveryRisk;
+use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MAX_SCRATCH_SLOTS, MIN_MEMBERS};
 
 const SILENCE_REASON: &str = "no reply";
 
@@ -274,29 +272,5 @@ pub enum AdminError {
     Invalid(#[from] ChangeError),
     /// The change may have begun. Repeating the call resumes it.
     #[error(transparent)]
-    Unavailable(#[from] JoinError),
-}
-
-/// Why a recovery did not finish. If it has begun, the pool stays stopped until another one finishes.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum RecoveryError {
-    #[error(transparent)]
-    Invalid(#[from] ChangeError),
-    #[error(transparent)]
-    Refused(#[from] RecoveryRisk),
-    #[error("another `farleaf recover` has taken over the pool")]
-    Superseded,
-    #[error(
-        "the pool has no free node for the rebuilt tree and the list of lost ranges; `farleaf recover --force --accept-loss` needs none for that list"
-    )]
-    PoolFull,
-    #[error("the pool is corrupt: the key ranges of linked nodes {first} and {second} overlap")]
-    OverlappingNodes { first: u32, second: u32 },
-    #[error(
-        "the entries that the recovery cannot keep were not exported: {0}; none was removed, and the pool stays stopped until the recovery is repeated"
-    )]
-    Export(String),
-    #[error("{0}; repeating the recovery is safe")]
     Unavailable(#[from] JoinError),
 }

@@ -33,7 +33,6 @@ mod recovery;
 mod reinstatement;
 mod report;
 mod restoration;
-mod restore_state;
 mod risk;
 mod shrinking;
 mod slots;
@@ -54,20 +53,21 @@ mod zoning;
 pub use self::contact::{get_worker_tag, sleep_randomly};
 pub use admin::{
     add_server, drain_server, force_drain_server, join_with_timeout, replace_server,
-    restore_backups,
+    restore_backups, swap_restore_state,
 };
 pub use avoidance::Avoidance;
 pub use commit_log::CommitLog;
-pub use configuration::{Configuration, LossRecord, Member, Replica, Shard};
-pub use error::{AdminError, ChangeError, FormatError, JoinError, RecoveryError, SessionEnd};
+pub use configuration::{
+    Configuration, LossRecord, Member, Replica, RestorePhase, RestoreState, Shard,
+};
+pub use error::{AdminError, ChangeError, FormatError, JoinError, SessionEnd};
 pub use format::format;
 pub use heartbeat::wait_for_tick_within;
 pub use joiner::{Joiner, observe};
 pub use lease::Lease;
 pub use metadata::ZERO_WORD;
 pub use pool_identity::PoolIdentity;
-pub use recovery::{Damage, Recovery, Survivors};
-pub use restore_state::{RestorePhase, RestoreState, swap_restore_state};
+pub use recovery::{Damage, Recovery, RecoveryError, Survivors};
 pub use risk::RecoveryRisk;
 pub use slots::RELEASE_DELAY;
 pub use status::{

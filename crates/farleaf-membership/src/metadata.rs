@@ -7,10 +7,9 @@ use farleaf_fabric::wire::{METADATA_REGION_BYTES, WORD_BYTES};
 use farleaf_fabric::{Address, Link, Region, ReplyData, Ticket};
 
 pub(super) use self::record::{Proposal, Record, RecordSlot};
-use super::configuration::MAX_EXTENTS;
+use super::configuration::{MAX_EXTENTS, MAX_SCRATCH_SLOTS};
 use super::error::JoinError;
 
-pub(super) const MAX_SCRATCH_SLOTS: u32 = 16_384;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
 /// Per extent: the marker word, then the copy lock word.
 pub(super) const TRANSFER_ENTRY_BYTES: usize = 16;

@@ -18,7 +18,7 @@ use super::attempt::{Attempt, Mode};
 use super::change::{Change, encode_member_mask};
 use super::configuration::{Configuration, LossRecord, Replica};
 use super::contact::sleep_randomly;
-use super::error::{JoinError, RecoveryError};
+use super::error::{ChangeError, JoinError};
 use super::heartbeat::{SESSION_END_TIME, TICK};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
@@ -30,6 +30,30 @@ use super::unrevoked::UnrevokedLeases;
 
 /// A step fails when it has not obtained a lease or a ballot for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a recovery did not finish. If it has begun, the pool stays stopped until another one finishes.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    Invalid(#[from] ChangeError),
+    #[error(transparent)]
+    Refused(#[from] RecoveryRisk),
+    #[error("another `farleaf recover` has taken over the pool")]
+    Superseded,
+    #[error(
+        "the pool has no free node for the rebuilt tree and the list of lost ranges; `farleaf recover --force --accept-loss` needs none for that list"
+    )]
+    PoolFull,
+    #[error("the pool is corrupt: the key ranges of linked nodes {first} and {second} overlap")]
+    OverlappingNodes { first: u32, second: u32 },
+    #[error(
+        "the entries that the recovery cannot keep were not exported: {0}; none was removed, and the pool stays stopped until the recovery is repeated"
+    )]
+    Export(String),
+    #[error("{0}; repeating the recovery is safe")]
+    Unavailable(#[from] JoinError),
+}
 
 /// What a pool has lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -22,7 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 pub(super) use self::batch_size::choose_move_count;
 use self::preemption::preempt_slow_movers;
-use super::configuration::{Purpose, Role, Transfer};
+use super::configuration::{Progress, Purpose, Role, Transfer};
 use super::copy::{
     GroupCopy, GroupState, list_incomplete_groups, remove_commit_marks, roll_back_locked_nodes,
 };
@@ -51,13 +51,6 @@ const PRECOPY_COUNT: usize = 4;
 const MIN_MOVE_COUNT: usize = 2;
 const MOVE_WINDOW: Duration = Duration::from_millis(100);
 const MOVE_ROUND_TRIPS: u32 = 16;
-
-/// The marker and the copy lock of a transfer.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Progress {
-    pub(super) is_complete: bool,
-    pub(super) lock_holder: Option<LeaseId>,
-}
 
 impl PartialLease {
     /// Returns the progress of each of `transfers`, with one `READ` per member. A transfer to a

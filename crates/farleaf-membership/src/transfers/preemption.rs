@@ -9,9 +9,9 @@ use farleaf_fabric::LeaseId;
 use farleaf_fabric::control::Call;
 use futures::future::try_join_all;
 
+use super::GROUP_CONCURRENCY;
 use super::speed::CopyLink;
-use super::{GROUP_CONCURRENCY, Progress};
-use crate::configuration::{Purpose, Transfer};
+use crate::configuration::{Progress, Purpose, Transfer};
 use crate::contact::{send_call, sleep_randomly};
 use crate::copy::{CHUNK_NODES, list_incomplete_groups};
 use crate::error::JoinError;

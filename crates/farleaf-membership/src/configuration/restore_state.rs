@@ -1,15 +1,7 @@
 //! What the configuration records about restores from a dump.
 
-use std::rc::Rc;
-
-use farleaf_fabric::{Epoch, Fabric};
+use farleaf_fabric::Epoch;
 use serde::{Deserialize, Serialize};
-
-use super::admin::{Step, run_steps};
-use super::change::Change;
-use super::error::AdminError;
-use super::joiner::Joiner;
-use super::lease::Lease;
 
 /// The restore that has exclusive use of a new pool. Each `owner` is the random id of one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,26 +36,4 @@ pub struct RestoreState {
     pub finished_owner: Option<u64>,
     /// The last `salvage_epoch` whose lost ranges were restored from a complete dump, or 0.
     pub repaired_epoch: Epoch,
-}
-
-/// Changes the restore state of the pool `pool_id` from `expected` to `new`, in a new epoch. Returns
-/// `false` if `addresses` lead to another pool, or the pool is in another state.
-pub async fn swap_restore_state(
-    fabric: &Rc<Fabric>,
-    addresses: &[String],
-    pool_id: u64,
-    expected: RestoreState,
-    new: RestoreState,
-) -> Result<bool, AdminError> {
-    let (joiner, mut is_swapped) = (Joiner::new(fabric.clone(), addresses.to_vec()), false);
-    let plan_step = async |lease: &Lease| {
-        let state = (lease.configuration.pool_id, lease.configuration.restore);
-        is_swapped = state == (pool_id, new);
-        Ok(match !is_swapped && state == (pool_id, expected) {
-            true => Step::Propose(Change::SetRestoreState(new)),
-            false => Step::Done,
-        })
-    };
-    run_steps(&joiner, plan_step).await?;
-    Ok(is_swapped)
 }
