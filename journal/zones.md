@@ -38,6 +38,9 @@ The simulator, with 200 workers, 12 servers in 3 zones, the slow network and hal
 
 With the threshold of three quarters, the slowest operations of the last three faults took 1.76 to 2.93 s.
 
+Real processes shared 4 cores of a busy machine: 12 memory servers in 3 zones, two generators at 400,000 operations per second, which was about half of their highest rate, and an idle compute server in the lost zone.
+The slowest operation took 0.75 and 1.45 s after a kill, and 1.99 and 2.30 s after a pause. No answer was wrong.
+
 ## A cut between two zones
 
 Two thirds of the workers have no session, and neither vote has a majority. The first idea was to evict a zone if its voters and the unaffected workers are a majority. That evicts nothing if the workers are in those two zones only,
@@ -58,4 +61,4 @@ The command does not refuse a pool without room for the reserve. Such a pool sti
 ## Readiness during a rolling restart
 
 A readmitted server was ready as soon as it was a member, without any shard. The next restart then interrupted the rebalancing, and the primaries piled up on the last servers. A member is now ready only with 80% of its share of
-the primaries, or once the rebalancing has ended.
+the primaries, or once the rebalancing has ended. In a rolling restart of 12 processes, no server then had more than 1.04 times its share.

@@ -188,7 +188,7 @@ fn describe_tolerance(status: &Status) -> String {
     let worst_zone = status.zones.iter().map(|zone| zone.if_lost).max();
     match status.memory_servers.iter().min_by_key(|member| Reverse(member.if_lost)) {
         Some(member) if member.if_lost != LossEffect::Tolerated => format!(
-            "NOT every loss: without {}, {}",
+            "NOT the loss of every server. If {} is lost, {}",
             member.address.escape_debug(),
             describe_loss(member.if_lost)
         ),
