@@ -19,6 +19,8 @@ pub(super) const MAX_MEMBERS: usize = 128;
 pub(super) const MAX_SHARDS: usize = 12_288;
 pub(super) const MAX_EXTENTS: u32 = 16_384;
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 16_384;
+/// The size of an encoded configuration that fills its slot in the metadata region.
+pub(super) const MAX_ENCODED_BYTES: usize = (320 << 10) - 24;
 /// Beyond this many evicted addresses, the oldest is forgotten. One eviction removes fewer.
 pub(super) const MAX_EVICTED_ADDRESSES: usize = MAX_MEMBERS / 2;
 /// A host name of 253 bytes, a colon and a port.

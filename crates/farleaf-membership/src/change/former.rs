@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 use farleaf_fabric::{Epoch, Incarnation};
 
 use crate::configuration::{
-    Configuration, FormerMember, FormerReplica, MAX_EVICTED_ADDRESSES, Member, Purpose, Replica,
-    Role, Transfer,
+    Configuration, FormerMember, FormerReplica, MAX_ENCODED_BYTES, MAX_EVICTED_ADDRESSES, Member,
+    Purpose, Replica, Role, Transfer,
 };
 use crate::error::ChangeError;
-use crate::metadata::RecordSlot;
 
 impl Configuration {
     /// Remembers the replicas of `member`, which the shards and the transfers still name.
@@ -68,7 +67,8 @@ impl Configuration {
         self.forget_former_replicas(|shard| !filled.contains(&shard) && !is_read_only[shard]);
         while !self.former_members.is_empty()
             && (self.former_members.len() > MAX_EVICTED_ADDRESSES
-                || !RecordSlot::for_configuration(self.epoch).can_store(self))
+                || postcard::to_stdvec(self).expect("a Vec accepts every write").len()
+                    > MAX_ENCODED_BYTES)
         {
             self.former_members.remove(0);
         }

@@ -11,11 +11,13 @@ use super::{
     PROPOSAL_SLOT_COUNT, PROPOSALS, level3, wait_for_verb,
 };
 use crate::change::Change;
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, MAX_ENCODED_BYTES};
 use crate::error::JoinError;
 
 /// The tag, then the level that has introduced the encoding and the body length, then the checksum of the body.
 const HEADER_BYTES: usize = 3 * WORD_BYTES;
+
+const _: () = assert!(HEADER_BYTES + MAX_ENCODED_BYTES == CONFIGURATION_SLOT_BYTES);
 
 /// The value of a ballot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
