@@ -67,4 +67,5 @@ Some binary workloads have irregular leaves too. Six simulated workers at 400,00
 ## What is left
 
 - Forecasts need linear coordinates, so a hot tail of text keys has none. It tried and failed to start one, and the attempts left 57 entries in a leaf of 99. A lookup of a recent key moves about 690 bytes, against 330 with a forecast.
+- The first leaf of a descending run is irregular, and its inserts shift entries. They move 2 to 2.3 times the bytes of ascending ones. A dense layout from the high fence was not built.
 - Text fences take 30 to 100 bytes of the cache even without their directory, since a segment resolves only 7 bytes after its prefix.

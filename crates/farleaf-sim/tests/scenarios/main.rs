@@ -44,6 +44,7 @@ mod overload;
 mod parcel_costs;
 mod polling;
 mod quick_restarts;
+mod quiet_tails;
 mod range_deletes;
 mod range_hints;
 mod rare_branches;

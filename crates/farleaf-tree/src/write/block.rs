@@ -256,7 +256,9 @@ impl BlockWriter {
             Step::Lock { latch, lock, window, header } => {
                 let outcome = lock.finish_attempt();
                 if request.busy_count == 0 && window.is_whole_node() {
-                    self.combiner.locker.contention.record_first_attempt(outcome.is_err());
+                    // Another single write is gone before the next attempt.
+                    let is_kept = outcome.as_ref().is_err_and(|&word| is_lock_cached(word));
+                    self.combiner.locker.contention.record_first_attempt(is_kept);
                 }
                 match outcome {
                     Ok(lock) => {

@@ -2,6 +2,9 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::Timestamp;
 
 use super::queues::{LeafQueue, LeafQueues};
 use crate::admission::MIN_CONTENDING_WORKERS;
@@ -16,19 +19,24 @@ use crate::request::Bytes;
 const MIN_BUSY_SHARE: f32 = 0.25;
 const BUSY_SHARE_WEIGHT: f32 = 1.0 / 16.0;
 const MAX_HEADER_RETRIES: u8 = 4;
+/// A worker keeps at most this many leaves in this time on the guess that others need them. With thousands of quiet
+/// tails, those locks would be what later attempts find, and so would confirm the guess (journal/quiet-tails.md).
+const MAX_GUESSES: (u32, Duration) = (32, Duration::from_millis(250));
 
 pub(super) struct ContentionPredictor {
     context: Rc<Context>,
     queues: Rc<LeafQueues>,
     /// The moving share of the first attempts on a lock that have found it taken.
     busy_share: Cell<f32>,
+    /// The leaves that have been kept on a guess since this time.
+    guesses: Cell<(u32, Timestamp)>,
 }
 
 deref_to_context!(ContentionPredictor);
 
 impl ContentionPredictor {
     pub(super) fn new(context: Rc<Context>, queues: Rc<LeafQueues>) -> Self {
-        Self { context, queues, busy_share: Cell::new(1.0) }
+        Self { context, queues, busy_share: Cell::new(1.0), guesses: Cell::default() }
     }
 
     #[inline]
@@ -55,8 +63,17 @@ impl ContentionPredictor {
     ) -> bool {
         let is_late =
             || self.expects_busy_lock() && operations.iter().any(|it| it.retry_count.get() > 0);
-        guard.decode_entries();
-        self.has_many_workers() && (guard.node.is_run_end() || is_late())
+        let mut is_run_end = || {
+            guard.decode_entries();
+            guard.node.is_run_end()
+        };
+        let now = self.fabric.get_time();
+        let (count, started_at) =
+            Some(self.guesses.get()).filter(|it| now < it.1 + MAX_GUESSES.1).unwrap_or((0, now));
+        let may_guess = count < MAX_GUESSES.0;
+        let is_expected = may_guess && self.has_many_workers() && (is_late() || is_run_end());
+        self.guesses.set((count + u32::from(is_expected), started_at));
+        is_expected
     }
 
     /// Returns whether there are many workers, and the cache shows the leaf as the end of a run.
