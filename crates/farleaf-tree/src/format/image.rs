@@ -91,12 +91,16 @@ impl Image {
     }
 
     /// Returns the layout of this image if it holds `node`. Splices can fill a leaf beyond what a new
-    /// layout holds, and a change that adds nothing must not split it.
+    /// layout holds, and a change that adds nothing must not split it. An inner node keeps its layout so that
+    /// a commit changes few blocks.
     pub(crate) fn reuse_layout(&self, node: &Node) -> Option<Layout> {
         let Layout { geometry, is_reversed, is_irregular, ref boundaries } = self.layout;
         let last = boundaries.len() - 1;
-        (node.level == 0 && boundaries[0].fence == node.low && boundaries[last].fence == node.high)
-            .then_some(())?;
+        // Each block of an inner node starts with a child.
+        let has_first_key =
+            |it: &Boundary| node.level == 0 || node.entries.search_key(&it.fence).is_ok();
+        boundaries[..last].iter().all(has_first_key).then_some(())?;
+        (boundaries[0].fence == node.low && boundaries[last].fence == node.high).then_some(())?;
         let create_boundary = |(number, Boundary { fence, .. }): (usize, &Boundary)| {
             let index = if number == 0 { 0 } else { node.entries.count_below_fence(fence) };
             Boundary { fence: copy_bytes(fence), index }

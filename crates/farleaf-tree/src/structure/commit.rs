@@ -236,7 +236,10 @@ impl Structure {
         }
         farleaf_fabric::prefetch(&guard.image.bytes[..]);
         let has_grown = change.priority != Priority::Structure || change.hint.inserted.is_some();
-        let mut layout = Layout::plan(&guard.node, self.worker.options.max_node_entries);
+        let (node, max_entries) = (&guard.node, self.worker.options.max_node_entries);
+        let may_reuse = node.level > 0 && max_entries.is_none_or(|max| node.entries.len() <= max);
+        let mut layout = may_reuse.then(|| guard.image.reuse_layout(node)).flatten();
+        layout = layout.or_else(|| Layout::plan(node, max_entries));
         if layout.is_none() && !has_grown {
             // A node that has not grown is split only if no block size holds it.
             layout = guard
