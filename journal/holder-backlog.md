@@ -51,6 +51,18 @@ also has a backlog, at its limit on running writes. If it reports that in the sa
 The fifth is no better beyond the noise, and needs the measure of saturation. The [earlier entry](lockstep.md) had rejected a merge at the holder because a failure leaves the outcome of the waiting writes unknown.
 That still holds, for at most a window per sender.
 
+## An overload of the links
+
+Reads then wait for their links, and fill the generators' bounds on unfinished operations at different times. The workers fall behind unequally without reaching any limit on writes.
+So a read that is overdue and still waits counts as a backlog too. Any waiting read would be too sensitive, since those are common on busy hosts.
+
+24 simulated workers offered 75,000 operations per second to three links of 12 MB/s for 10 s, on four seeds:
+
+| | Completed, thousands per second | Failed attempts | Commits |
+| --- | --- | --- | --- |
+| Without that rule | 56, 54, 70, 56 | 15,700, 42,400, 0, 27,900 | 11,700, 9,500, 3,100, 10,700 |
+| With it | 63, 53, 70, 65 | 1,400, 20,100, 0, 500 | 4,100, 4,300, 3,100, 3,800 |
+
 ## Options that were not built
 
 | Option | Why not |

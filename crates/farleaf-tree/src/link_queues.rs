@@ -86,6 +86,20 @@ impl Context {
         }
     }
 
+    /// Returns whether a read has waited for its link until it is overdue.
+    #[inline]
+    pub(crate) fn has_overdue_read(&self) -> bool {
+        let is_overdue = |queue: &RefCell<RequestQueues>| {
+            let started_at = queue
+                .borrow()
+                .get_oldest_read()
+                .and_then(|id| self.worker.pending.get_start_time(id));
+            started_at.is_some_and(|time| self.session.is_overdue(time))
+        };
+        self.link_queues.get_length(Lane::Read) > 0
+            && self.link_queues.queues.iter().any(is_overdue)
+    }
+
     /// Passes groups of the deferred requests whose links have room to `start_requests`, oldest first.
     #[inline]
     pub(crate) fn start_deferred_requests(

@@ -84,7 +84,7 @@ impl Delegator {
 
     #[inline]
     fn get_status(&self, peer: &Peer) -> WorkerStatus {
-        let has_backlog = peer.has_withheld_writes || self.admission.is_write_limit_reached();
+        let has_backlog = peer.has_withheld_writes || self.admission.has_backlog();
         WorkerStatus { has_backlog, ..self.status.get() }
     }
 
