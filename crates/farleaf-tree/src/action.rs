@@ -51,7 +51,7 @@ pub(crate) enum Action<'a> {
 
 impl<'a> Action<'a> {
     #[inline(always)]
-    fn get_key(self) -> &'a [u8] {
+    pub(crate) fn get_key(self) -> &'a [u8] {
         match self {
             Self::Write(WriteRef { key, .. })
             | Self::Read { probe: Probe { key, .. }, .. }

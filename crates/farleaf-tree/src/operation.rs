@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::request::{Bytes, Error, Response, Span, WriteRef};
-use crate::write_order::WriteOrder;
+use crate::write_order::{WriteOrder, get_bucket};
 
 /// What the operations of another worker need to know about it.
 pub(crate) struct Sender {
@@ -70,6 +70,8 @@ pub(crate) type OperationStates = SmallVec<[OperationState; 1]>;
 
 pub(crate) struct OperationState {
     pub(crate) header: ActionHeader,
+    /// The index of the stamp of its key in [`WriteOrder`].
+    pub(crate) bucket: u16,
     /// How often the operation has been routed to the wrong leaf or declined.
     pub(crate) retry_count: Cell<u8>,
     /// The operation is not delegated: its worker takes the lock itself.
@@ -100,10 +102,13 @@ impl Deref for Operation {
 }
 
 impl OperationState {
+    /// Creates the state of `action`, which has been decoded from the message at `offset` of `messages`.
     #[inline(always)]
-    pub(crate) fn new(header: ActionHeader) -> Self {
+    pub(crate) fn new(action: Action<'_>, messages: &[u8], offset: usize) -> Self {
+        let (header, bucket) =
+            (ActionHeader::new(action, messages, offset), get_bucket(action.get_key()));
         let (retry_count, is_direct, is_suspect, was_parked, result_code) = Default::default();
-        Self { header, retry_count, is_direct, is_suspect, was_parked, result_code }
+        Self { header, bucket, retry_count, is_direct, is_suspect, was_parked, result_code }
     }
 }
 
@@ -199,7 +204,7 @@ impl Operation {
         action.encode(&mut messages, false);
         let action =
             Action::decode(messages[0], &mut &messages[1..]).expect("the message is whole");
-        let states = [OperationState::new(ActionHeader::new(action, &messages, 0))].into();
+        let states = [OperationState::new(action, &messages, 0)].into();
         Arrival::create_operations((messages, states), origin, stamp)
             .next()
             .expect("there is one state")

@@ -41,10 +41,10 @@ pub(crate) struct WriteOrder {
 
 /// Returns the index of the stamp of `key`.
 #[inline]
-pub(crate) fn get_bucket(key: &[u8]) -> usize {
+pub(crate) fn get_bucket(key: &[u8]) -> u16 {
     let mut hasher = FxHasher::default();
     hasher.write(key);
-    hasher.finish() as usize % BUCKET_COUNT
+    (hasher.finish() % BUCKET_COUNT as u64) as u16
 }
 
 impl WriteOrder {
@@ -69,6 +69,12 @@ impl WriteOrder {
     #[inline]
     fn get_stamps(&self) -> &[Cell<u64>] {
         self.stamps.get_or_init(|| vec![Cell::new(0); BUCKET_COUNT].into())
+    }
+
+    /// Starts loading the stamp of `bucket` into the processor's cache.
+    #[inline]
+    pub(crate) fn prefetch_stamp(&self, bucket: usize) {
+        farleaf_fabric::prefetch(&self.get_stamps()[bucket]);
     }
 
     /// Returns whether `echo` is later than every write to a key of `bucket`.

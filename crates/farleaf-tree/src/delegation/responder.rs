@@ -9,7 +9,6 @@ use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
 use super::delegator::{MAX_BACKLOG_BYTES, MAX_EXPECTED_BYTES};
-use crate::action::ActionHeader;
 use crate::context::{Context, deref_to_context};
 use crate::delay::{MIN_SLOW_DELAY, SLOW_FACTOR, get_longest};
 use crate::message::{
@@ -92,7 +91,7 @@ impl Responder {
             let offset = std::mem::replace(&mut consumed_count, bytes.len() - rest.len());
             match message {
                 RequestMessage::Operation(action) => {
-                    states.push(OperationState::new(ActionHeader::new(action, bytes, offset)))
+                    states.push(OperationState::new(action, bytes, offset))
                 }
                 RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
                 RequestMessage::RangeQuery(key) => handle(RemoteRequest::RangeQuery(&sender, key)),

@@ -375,7 +375,7 @@ impl<'a> BlockPlan<'a> {
     }
 
     /// Appends the block as it is stored at `offset` of the node `pointer`, padded to whole words.
-    #[inline]
+    #[inline(always)]
     pub(super) fn encode(
         &self,
         checksum_key: &ChecksumKey,
@@ -385,13 +385,13 @@ impl<'a> BlockPlan<'a> {
     ) {
         let start = target.len();
         self.append_unsealed(target);
-        self.form.seal(self.descriptor, (checksum_key, pointer, offset), &mut target[start..]);
+        self.form.seal(&self.descriptor, (checksum_key, pointer, offset), &mut target[start..]);
     }
 
     /// As [`BlockPlan::encode`], without the checksum.
     #[inline(always)]
     pub(super) fn append_unsealed(&self, target: &mut Vec<u8>) {
-        let Self { node: Node { entries, .. }, form, descriptor, .. } = *self;
+        let (entries, form, descriptor) = (&self.node.entries, &self.form, &self.descriptor);
         let prefix_length = usize::from(descriptor.prefix_length);
         form.append_unsealed(descriptor, target, |target| {
             if descriptor.suffix_code != 0 && descriptor.tag_code != 0 {
@@ -438,7 +438,7 @@ pub(super) fn seal_block(
 /// Appends the suffix length and the value tag of an entry, unless `descriptor` has them.
 #[inline(always)]
 pub(super) fn append_lengths<'a>(
-    descriptor: Descriptor,
+    descriptor: &Descriptor,
     get_lengths: impl Fn() -> (usize, StoredValue<'a>),
     target: &mut Vec<u8>,
 ) {
@@ -527,7 +527,7 @@ impl BlockForm<'_> {
     #[inline(always)]
     pub(super) fn encode(
         &self,
-        descriptor: Descriptor,
+        descriptor: &Descriptor,
         location: (&ChecksumKey, Pointer, usize),
         target: &mut Vec<u8>,
         append_entries: impl FnOnce(&mut Vec<u8>),
@@ -540,7 +540,7 @@ impl BlockForm<'_> {
     #[inline(always)]
     fn seal(
         &self,
-        descriptor: Descriptor,
+        descriptor: &Descriptor,
         location: (&ChecksumKey, Pointer, usize),
         bytes: &mut [u8],
     ) {
@@ -551,7 +551,7 @@ impl BlockForm<'_> {
     #[inline(always)]
     fn append_unsealed(
         &self,
-        descriptor: Descriptor,
+        descriptor: &Descriptor,
         target: &mut Vec<u8>,
         append_entries: impl FnOnce(&mut Vec<u8>),
     ) {

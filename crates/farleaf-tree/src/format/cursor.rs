@@ -10,14 +10,17 @@ use super::layout::Layout;
 use crate::entries::StoredValue;
 use crate::key::{OPEN_RANGE_POSITION, Probe, compare_keys, interpolate};
 
+/// The search for the blocks of more keys takes longer than loading the whole leaf.
+const MAX_PREFETCHED_KEY_COUNT: usize = 6;
+
 impl Layout {
     /// Returns the index of the block that probably covers `key`. It reads only the outer fences of a grid.
     #[inline]
     pub(super) fn guess_block(&self, key: &[u8]) -> usize {
-        let count = self.get_block_count();
-        let position = interpolate(key, &self.boundaries[0].fence, &self.boundaries[count].fence);
+        let (count, [low, high]) = (self.get_block_count(), self.boundaries.get_outer_fences());
+        let position = interpolate(key, low, high);
         match self.is_irregular || position < OPEN_RANGE_POSITION {
-            true => self.find_block(Probe::at(key)),
+            true => self.boundaries.find_block(Probe::at(key)),
             false => ((position * count as f32) as usize).min(count - 1),
         }
     }
@@ -30,24 +33,28 @@ impl Image {
 
     /// Returns the index, in key order, of the block that covers `key`.
     pub(crate) fn find_block_index(&self, key: &[u8]) -> usize {
-        self.layout.find_block(Probe::at(key))
+        self.layout.boundaries.find_block(Probe::at(key))
     }
 
-    /// Starts loading what [`Image::prefetch_block`] reads into the processor's cache.
+    /// Starts loading what [`Image::prefetch_blocks`] reads into the processor's cache.
     #[inline]
     pub(crate) fn prefetch_fences(&self) {
-        let boundaries = &self.layout.boundaries;
-        prefetch(&boundaries[0]);
-        prefetch(&boundaries[boundaries.len() - 1]);
+        self.layout.boundaries.prefetch_all();
     }
 
-    /// Starts loading the block that probably covers `key`, and its fences.
+    /// Starts loading the blocks that probably cover `keys`, or all blocks if they are many.
     #[inline]
-    pub(crate) fn prefetch_block(&self, key: &[u8]) {
-        let (layout, index) = (&self.layout, self.layout.guess_block(key));
-        let offset = layout.geometry.get_offset(layout.get_slot(index));
-        prefetch(&layout.boundaries[index..index + 2]);
-        prefetch(&self.bytes[offset..self.bytes.len().min(offset + layout.geometry.get_stride())]);
+    pub(crate) fn prefetch_blocks<'a>(&self, keys: impl ExactSizeIterator<Item = &'a [u8]>) {
+        if keys.len() > MAX_PREFETCHED_KEY_COUNT {
+            return prefetch(&self.bytes[..]);
+        }
+        let layout = &self.layout;
+        for key in keys {
+            let offset = layout.geometry.get_offset(layout.get_slot(layout.guess_block(key)));
+            prefetch(
+                &self.bytes[offset..self.bytes.len().min(offset + layout.geometry.get_stride())],
+            );
+        }
     }
 }
 
@@ -76,10 +83,11 @@ impl<'a> BlockCursor<'a> {
     pub(super) fn seek_block(&mut self, key: &[u8]) -> usize {
         let (layout, probe) = (&self.image.layout, Probe::at(key));
         let mut index = self.index.unwrap_or_else(|| {
-            let is_not_above = |&index: &usize| !probe.is_before(&layout.boundaries[index].fence);
+            let is_not_above =
+                |&index: &usize| !probe.is_before(layout.boundaries.get_fence(index));
             (0..=layout.guess_block(key)).rfind(is_not_above).expect("the leaf covers key")
         });
-        while probe.is_after(&layout.boundaries[index + 1].fence) {
+        while probe.is_after(layout.boundaries.get_fence(index + 1)) {
             index += 1;
         }
         *self.index.insert(index)
@@ -92,7 +100,7 @@ impl<'a> BlockCursor<'a> {
             let (layout, index) = (&self.image.layout, self.seek_block(key));
             let block = self.image.get_block(layout.get_slot(index));
             self.position = Some(BlockRest {
-                high: &layout.boundaries[index + 1].fence,
+                high: layout.boundaries.get_fence(index + 1),
                 prefix_length: block.get_prefix_length(),
                 entries: block.iterate_entries(),
             });

@@ -122,8 +122,13 @@ impl Image {
         let Some(last_key) = self.find_last_key().filter(|_| !is_reversed) else {
             return Vec::new();
         };
-        let get_fence = |index: usize| &boundaries[index].fence[..];
-        encode_directory(geometry, is_irregular, (get_fence, boundaries.len() - 1), &last_key)
+        let get_fence = |index: usize| boundaries.get_fence(index);
+        encode_directory(
+            geometry,
+            is_irregular,
+            (get_fence, boundaries.get_block_count()),
+            &last_key,
+        )
     }
 }
 

@@ -140,7 +140,7 @@ impl LeafEditor<'_> {
         for (slot, source) in &sources {
             difference.add_write(image.store_block(*slot, &self.buffers.bytes[source.clone()]));
         }
-        image.layout.boundaries.last_mut()?.index = entry_count;
+        image.set_entry_count(entry_count);
         Some(difference)
     }
 
@@ -165,9 +165,9 @@ impl LeafEditor<'_> {
             layout.geometry.get_stride(),
         )?;
         let location = (self.checksum_key, self.pointer, layout.geometry.get_offset(slot));
-        form.encode(descriptor, location, &mut self.buffers.bytes, |target| {
+        form.encode(&descriptor, location, &mut self.buffers.bytes, |target| {
             for &(suffix, value) in entries {
-                append_lengths(descriptor, || (suffix.len(), value), target);
+                append_lengths(&descriptor, || (suffix.len(), value), target);
                 append_bytes(target, suffix);
                 append_bytes(target, value.bytes);
             }
@@ -177,6 +177,11 @@ impl LeafEditor<'_> {
 }
 
 impl Image {
+    #[inline]
+    pub(super) fn set_entry_count(&mut self, entry_count: usize) {
+        self.layout.boundaries.set_index(self.layout.get_block_count(), entry_count);
+    }
+
     /// Copies `block` to `slot`, and returns its range.
     #[inline]
     pub(super) fn store_block(&mut self, slot: usize, block: &[u8]) -> Range<usize> {
@@ -190,9 +195,9 @@ impl Image {
     /// Returns the entries of this image, which may have been edited, and counts those of each block again.
     pub(crate) fn decode_entries(&mut self) -> Entries {
         let mut entries = Entries::with_capacity(2 * self.get_entry_count(), 2 * self.bytes.len());
-        let mut fence = KeyBuffer::new(&self.layout.boundaries[0].fence);
+        let mut fence = KeyBuffer::new(self.layout.boundaries.get_fence(0));
         for index in 0..self.layout.get_block_count() {
-            self.layout.boundaries[index].index = entries.len();
+            self.layout.boundaries.set_index(index, entries.len());
             let block = self.get_block(self.layout.get_slot(index));
             block.copy_entries(fence.get_padded(), 0..block.get_entry_count(), false, &mut entries);
             block.load_fence(true, &mut fence);

@@ -3,11 +3,11 @@
 
 use smallvec::SmallVec;
 
+use super::boundaries::Boundaries;
 use super::geometry::MAX_SLOT_COUNT;
-use super::layout::Boundary;
 use super::node::Node;
 use crate::entries::Entries;
-use crate::key::{copy_bytes, count_common_bytes, create_fence, get_coordinate};
+use crate::key::{count_common_bytes, get_coordinate};
 use crate::request::MAX_KEY_BYTES;
 
 /// A fence keeps the bytes that resolve this fraction of a cell.
@@ -20,7 +20,7 @@ pub(super) type Indexes = SmallVec<[usize; MAX_SLOT_COUNT + 2]>;
 
 pub(super) struct Grid {
     /// The boundaries of the cells, the outer two included.
-    pub(super) boundaries: Vec<Boundary>,
+    pub(super) boundaries: Boundaries,
 }
 
 impl Grid {
@@ -38,18 +38,30 @@ impl Grid {
         let dropped_bytes = ((width / FENCE_RESOLUTION).checked_ilog2()? as usize / 8)
             .max((skip_count + 8).saturating_sub(MAX_KEY_BYTES));
         let unit = 1_u64.checked_shl(8 * dropped_bytes as u32).filter(|&unit| unit <= width)?;
-        let mut boundaries = Vec::with_capacity(cell_count + 1);
-        let mut coordinates = entries.iter().map(|(key, _)| get_coordinate(key, skip_count));
-        let (mut index, mut next) = (0, coordinates.next());
-        boundaries.push(Boundary { fence: copy_bytes(low), index });
-        for cell in 1..cell_count as u64 {
-            let boundary = (origin + width * cell + unit / 2) & !(unit - 1);
-            while next.is_some_and(|coordinate| coordinate < boundary) {
-                (index, next) = (index + 1, coordinates.next());
-            }
-            boundaries.push(Boundary { fence: create_fence(&low[..skip_count], boundary), index });
+        let mut boundaries = Boundaries::for_blocks(cell_count);
+        // The entries are counted by cell, since a walk along the boundaries would mispredict each.
+        let mut counts = [0_u16; MAX_SLOT_COUNT + 1];
+        let mut lows = [u64::MAX; MAX_SLOT_COUNT + 1];
+        for (cell, low) in lows[..cell_count].iter_mut().enumerate().skip(1) {
+            *low = (origin + width * cell as u64 + unit / 2) & !(unit - 1);
         }
-        boundaries.push(Boundary { fence: copy_bytes(high), index: entries.len() });
+        lows[0] = 0;
+        let (mut cell, last_cell) = (0, cell_count - 1);
+        for (key, _) in entries.iter() {
+            let coordinate = get_coordinate(key, skip_count);
+            cell += usize::from((cell < last_cell) & (coordinate >= lows[cell + 1]));
+            while cell < last_cell && coordinate >= lows[cell + 1] {
+                cell += 1;
+            }
+            counts[cell] += 1;
+        }
+        boundaries.push(low, 0);
+        let mut index = 0;
+        for cell in 1..cell_count {
+            index += usize::from(counts[cell - 1]);
+            boundaries.push_coordinate(&low[..skip_count], lows[cell], index);
+        }
+        boundaries.push(high, entries.len());
         Some(Self { boundaries })
     }
 
@@ -58,16 +70,14 @@ impl Grid {
     pub(super) fn for_quantiles(node: &Node, cell_count: usize) -> Self {
         let count = node.entries.len();
         let slack = count / cell_count / QUANTILE_SLACK_DIVISOR;
-        let create_boundary = |cell: usize| {
-            let center = cell * count / cell_count;
+        let mut boundaries = Boundaries::for_blocks(cell_count);
+        boundaries.push(&node.low, 0);
+        for center in (1..cell_count).map(|cell| cell * count / cell_count) {
             let rank = |&index: &usize| (node.get_separator(index).len(), index.abs_diff(center));
             let index = (center - slack..=center + slack).min_by_key(rank).unwrap_or(center);
-            Boundary { fence: copy_bytes(node.get_separator(index)), index }
-        };
-        let mut boundaries = Vec::with_capacity(cell_count + 1);
-        boundaries.push(Boundary { fence: copy_bytes(&node.low), index: 0 });
-        boundaries.extend((1..cell_count).map(create_boundary));
-        boundaries.push(Boundary { fence: copy_bytes(&node.high), index: count });
+            boundaries.push(node.get_separator(index), index);
+        }
+        boundaries.push(&node.high, count);
         Self { boundaries }
     }
 
@@ -80,12 +90,13 @@ impl Grid {
     pub(super) fn balance_indexes(&self, capacities: impl Iterator<Item = f32>) -> Indexes {
         let mut totals = SmallVec::<[f32; MAX_SLOT_COUNT + 2]>::from_slice(&[0.0]);
         capacities.for_each(|capacity| totals.push(totals[totals.len() - 1] + capacity));
-        let (cell_count, entry_count) = (totals.len() - 1, self.boundaries[totals.len() - 1].index);
+        let (cell_count, entry_count) =
+            (totals.len() - 1, self.boundaries.get_index(totals.len() - 1));
         // The capacities are estimates.
         let scale = (entry_count as f32 / totals[cell_count]).max(1.0);
         totals.iter_mut().for_each(|total| *total *= scale);
         let mut pools = SmallVec::<[(f32, usize); MAX_SLOT_COUNT + 2]>::new();
-        for (&Boundary { index, .. }, total) in self.boundaries.iter().zip(&totals) {
+        for (index, total) in self.boundaries.iterate_indexes().zip(&totals) {
             let (mut sum, mut count) = (index as f32 - total, 1);
             while let Some(&(left_sum, left_count)) = pools.last()
                 && left_sum * (count as f32) < sum * left_count as f32

@@ -1,14 +1,15 @@
 //! Conversion between a [`Node`] and its bytes.
 
+use farleaf_fabric::prefetch;
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::block::{Block, Validity, seal_block};
+use super::boundaries::Boundaries;
 pub(crate) use super::difference::Difference;
 use super::forecast::Forecast;
-use super::geometry::FORECAST_OFFSET;
+use super::geometry::{FORECAST_OFFSET, HEADER_BYTES};
 use super::header::Header;
-use super::layout::Boundary;
 pub(crate) use super::layout::Layout;
 use super::node::{Child, Node};
 use crate::entries::{Entries, SHORT_BYTES, append_leading};
@@ -31,12 +32,18 @@ pub(crate) struct UnsealedImage(Image);
 impl UnsealedImage {
     pub(crate) fn encode(node: &Node, layout: Layout) -> Self {
         let (block_count, geometry) = (layout.get_block_count(), layout.geometry);
-        assert_eq!(layout.boundaries[block_count].index, node.entries.len(), "layout is of node");
+        assert_eq!(
+            layout.boundaries.get_index(block_count),
+            node.entries.len(),
+            "layout is of node"
+        );
         let mut bytes = Vec::with_capacity(NODE_BYTES + 2 * SHORT_BYTES);
+        prefetch(bytes.spare_capacity_mut());
+        bytes.resize(HEADER_BYTES, 0);
         for slot in 0..block_count {
-            let index = layout.get_slot(slot);
-            let indexes = [index, index + 1].map(|index| layout.boundaries[index].index);
-            let plan = layout.plan_block(node, index, indexes).expect("the block fits its slot");
+            let Some(plan) = layout.plan_block(node, layout.get_slot(slot)) else {
+                unreachable!("each block fits its slot")
+            };
             let gap_length = geometry.get_offset(slot) - bytes.len();
             append_leading(&mut bytes, &[0; NODE_BYTES], gap_length);
             plan.append_unsealed(&mut bytes);
@@ -94,24 +101,19 @@ impl Image {
     /// layout holds, and a change that adds nothing must not split it. An inner node keeps its layout so that
     /// a commit changes few blocks.
     pub(crate) fn reuse_layout(&self, node: &Node) -> Option<Layout> {
-        let Layout { geometry, is_reversed, is_irregular, ref boundaries } = self.layout;
-        let last = boundaries.len() - 1;
+        let Layout { geometry, is_reversed, is_irregular, boundaries: ref old } = self.layout;
+        (old.get_outer_fences() == [&node.low[..], &node.high]).then_some(())?;
+        let block_count = old.get_block_count();
         // Each block of an inner node starts with a child.
-        let has_first_key =
-            |it: &Boundary| node.level == 0 || node.entries.search_key(&it.fence).is_ok();
-        boundaries[..last].iter().all(has_first_key).then_some(())?;
-        (boundaries[0].fence == node.low && boundaries[last].fence == node.high).then_some(())?;
-        let create_boundary = |(number, Boundary { fence, .. }): (usize, &Boundary)| {
-            let index = if number == 0 { 0 } else { node.entries.count_below_fence(fence) };
-            Boundary { fence: copy_bytes(fence), index }
-        };
-        let boundaries = boundaries.iter().enumerate().map(create_boundary).collect();
+        let has_first_key = |number| node.entries.search_key(old.get_fence(number)).is_ok();
+        (node.level == 0 || (0..block_count).all(has_first_key)).then_some(())?;
+        let mut boundaries = Boundaries::for_blocks(block_count);
+        boundaries.push(&node.low, 0);
+        for fence in (1..=block_count).map(|number| old.get_fence(number)) {
+            boundaries.push(fence, node.entries.count_below_fence(fence));
+        }
         let layout = Layout { geometry, is_reversed, is_irregular, boundaries };
-        let fits = |index: usize| {
-            let indexes = [index, index + 1].map(|index| layout.boundaries[index].index);
-            layout.plan_block(node, index, indexes).is_some()
-        };
-        (0..last).all(fits).then_some(layout)
+        (0..block_count).all(|index| layout.plan_block(node, index).is_some()).then_some(layout)
     }
 
     /// Sets the bytes between the end of each block and the next word boundary to `byte`.
@@ -124,14 +126,14 @@ impl Image {
 
     #[inline]
     pub(crate) fn get_entry_count(&self) -> usize {
-        self.layout.boundaries[self.layout.get_block_count()].index
+        self.layout.boundaries.get_index(self.layout.get_block_count())
     }
 
     /// Returns the highest key of a leaf.
     pub(crate) fn find_last_key(&self) -> Option<Bytes> {
         (0..self.layout.get_block_count()).rev().find_map(|index| {
             let block = self.get_block(self.layout.get_slot(index));
-            let prefix = &self.layout.boundaries[index].fence[..block.get_prefix_length()];
+            let prefix = &self.layout.boundaries.get_fence(index)[..block.get_prefix_length()];
             Some(join_key(prefix, block.iterate_entries().last()?.0))
         })
     }
@@ -139,7 +141,8 @@ impl Image {
     /// Returns the number of entries of a leaf that are not below `key`, which it covers.
     pub(crate) fn count_entries_from(&self, key: &[u8]) -> usize {
         let get_block = |index| self.get_block(self.layout.get_slot(index));
-        let indexes = self.layout.find_block(Probe::at(key))..self.layout.get_block_count();
+        let indexes =
+            self.layout.boundaries.find_block(Probe::at(key))..self.layout.get_block_count();
         let below_count = get_block(indexes.start).count_entries_below(key);
         indexes.map(|index| get_block(index).get_entry_count()).sum::<usize>() - below_count
     }
@@ -163,13 +166,12 @@ impl Image {
 
     /// Returns a slot whose block has a key outside its fences. `node` was decoded with this image.
     pub(crate) fn find_misplaced_key(&self, node: &Node) -> Option<usize> {
-        let has_outsider = |pair: &[Boundary]| {
-            let is_inside = |index| {
-                Probe::at(node.entries.get_key(index)).is_within(&pair[0].fence, &pair[1].fence)
-            };
-            !(pair[0].index..pair[1].index).all(is_inside)
+        let has_outsider = |&index: &usize| {
+            let [low, high] = self.layout.get_fences(index);
+            let is_inside = |index| Probe::at(node.entries.get_key(index)).is_within(low, high);
+            !self.layout.boundaries.get_indexes(index).all(is_inside)
         };
-        self.layout.boundaries.windows(2).position(has_outsider).map(|it| self.layout.get_slot(it))
+        (0..self.layout.get_block_count()).find(has_outsider).map(|it| self.layout.get_slot(it))
     }
 }
 
@@ -193,7 +195,7 @@ fn decode_blocks(
     let header = Header::validate(checksum_key, pointer, bytes)?;
     let Header { geometry, level, left, is_reversed, is_irregular, .. } = header;
     let (mut is_frozen, mut has_retired_block) = (header.is_frozen, false);
-    let mut boundaries = Vec::with_capacity(geometry.get_slot_count() + 1);
+    let mut boundaries = Boundaries::for_blocks(geometry.get_slot_count());
     let mut entries = Entries::with_capacity(geometry.get_slot_count() * 6, NODE_BYTES * 5 / 4);
     let (mut slot, mut fence) = (header.first_slot, KeyBuffer::new(header.low_prefix));
     loop {
@@ -213,7 +215,7 @@ fn decode_blocks(
             (has_same_low && block.is_first()).then_some(())?;
         }
         (block.get_level() == level && block.has_fence(false, &fence)).then_some(())?;
-        boundaries.push(Boundary { fence: copy_bytes(&fence), index: entries.len() });
+        boundaries.push(&fence, entries.len());
         block.copy_entries(fence.get_padded(), 0..block.get_entry_count(), false, &mut entries);
         block.load_fence(true, &mut fence);
         is_frozen &= block.is_frozen();
@@ -224,8 +226,8 @@ fn decode_blocks(
         (slot < geometry.get_slot_count()).then_some(())?;
     }
     (if is_reversed { slot } else { header.first_slot } == 0).then_some(())?;
-    boundaries.push(Boundary { fence: copy_bytes(&fence), index: entries.len() });
-    let (low, high) = (copy_bytes(&boundaries[0].fence), copy_bytes(&fence));
+    boundaries.push(&fence, entries.len());
+    let (low, high) = (copy_bytes(boundaries.get_fence(0)), copy_bytes(&fence));
     let node = Node {
         level,
         low,

@@ -9,20 +9,12 @@
 use farleaf_pool::layout::Pointer;
 
 use super::block::{BlockPlan, BlockPosition};
+use super::boundaries::Boundaries;
 use super::geometry::SlotGeometry;
 use super::node::{Child, Node};
 use super::packing::{Overflow, Packer};
 use super::sizing::{choose_geometry, revise_geometry};
 use super::spacing::Spacing;
-use crate::key::Probe;
-use crate::request::Bytes;
-
-/// The low fence of a block, or the high fence of the node.
-pub(super) struct Boundary {
-    pub(super) fence: Bytes,
-    /// The number of entries below the fence. An [edit](super::edit) updates only that of the last boundary.
-    pub(super) index: usize,
-}
 
 /// Where the entries of a node go.
 pub(crate) struct Layout {
@@ -31,8 +23,8 @@ pub(crate) struct Layout {
     pub(super) is_reversed: bool,
     /// Interpolation between the fences of the node does not find the blocks.
     pub(super) is_irregular: bool,
-    /// In key order. There is one more than there are blocks.
-    pub(super) boundaries: Vec<Boundary>,
+    /// In key order. An [edit](super::edit) updates only the index of the last one.
+    pub(super) boundaries: Boundaries,
 }
 
 impl Layout {
@@ -79,8 +71,9 @@ impl Layout {
         Child::new(pointer, Some(self.geometry).filter(|_| !self.is_irregular))
     }
 
+    #[inline(always)]
     pub(super) fn get_block_count(&self) -> usize {
-        self.boundaries.len() - 1
+        self.boundaries.get_block_count()
     }
 
     /// Returns the slot of the block at `index` in key order. It is its own inverse.
@@ -89,15 +82,9 @@ impl Layout {
         if self.is_reversed { self.get_block_count() - 1 - index } else { index }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn get_fences(&self, index: usize) -> [&[u8]; 2] {
-        [&self.boundaries[index].fence, &self.boundaries[index + 1].fence]
-    }
-
-    /// Returns the index of the block that covers `probe`, which the node covers.
-    pub(super) fn find_block(&self, probe: Probe<'_>) -> usize {
-        let inner = &self.boundaries[1..self.get_block_count()];
-        inner.partition_point(|boundary| !probe.is_before(&boundary.fence))
+        self.boundaries.get_fences(index)
     }
 
     #[inline(always)]
@@ -106,21 +93,10 @@ impl Layout {
         BlockPosition { is_first, is_last, is_reversed: self.is_reversed }
     }
 
-    /// Plans the block at `index` for the entries of `node` at `start..end`, if they fit.
+    /// Plans the block at `index` for its entries of `node`, if they fit.
     #[inline(always)]
-    pub(super) fn plan_block<'a>(
-        &'a self,
-        node: &'a Node,
-        index: usize,
-        [start, end]: [usize; 2],
-    ) -> Option<BlockPlan<'a>> {
-        let position = self.get_position(index);
-        BlockPlan::new(
-            node,
-            start..end,
-            self.get_fences(index),
-            position,
-            self.geometry.get_stride(),
-        )
+    pub(super) fn plan_block<'a>(&'a self, node: &'a Node, index: usize) -> Option<BlockPlan<'a>> {
+        let (indexes, fences) = (self.boundaries.get_indexes(index), self.get_fences(index));
+        BlockPlan::new(node, indexes, fences, self.get_position(index), self.geometry.get_stride())
     }
 }

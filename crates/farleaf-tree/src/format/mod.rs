@@ -5,7 +5,7 @@
 //! | `node` | A node in decoded form |
 //! | `geometry`, `header`, `block`, `descriptor`, `search` | The stored parts of a node, each valid by itself |
 //! | `view`, `block_chain` | The valid parts among the bytes that a read has returned, and the inner loop of a scan over them |
-//! | `layout`, `packing`, `grid` | Which entries go into which block |
+//! | `layout`, `boundaries`, `packing`, `grid` | Which entries go into which block |
 //! | `directory` | The slot of a key in a node whose blocks are not on a grid |
 //! | `sizing`, `spacing` | Which geometry and which fill suit them |
 //! | `fill` | Whether a node has so few entries that it should be merged |
@@ -17,6 +17,7 @@
 
 pub(crate) mod block;
 pub(crate) mod block_chain;
+mod boundaries;
 mod checksum;
 pub(crate) mod cursor;
 mod dense_split;

@@ -2,15 +2,14 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 use super::block::{BlockPlan, BlockPosition};
-use super::geometry::{MAX_SLOT_COUNT, SlotGeometry};
+use super::boundaries::Boundaries;
+use super::geometry::SlotGeometry;
 use super::grid::{Grid, Indexes};
-use super::layout::{Boundary, Layout};
+use super::layout::Layout;
 use super::node::Node;
 use super::sizing::{EntrySizes, LEAF_BLOCK_ENTRIES};
-use crate::key::{copy_bytes, count_common_bytes};
+use crate::key::count_common_bytes;
 
 /// A node is irregular if its entries are on average this many slots from their cells.
 pub(super) const MAX_MEAN_DISPLACEMENT: f32 = 0.6;
@@ -51,20 +50,17 @@ impl<'a> Packer<'a> {
     }
 
     /// Returns the boundaries of up to `block_count` blocks, of which all but the last are full.
-    pub(super) fn list_dense_boundaries(
-        &self,
-        block_count: usize,
-    ) -> Result<Vec<Boundary>, Overflow> {
+    pub(super) fn list_dense_boundaries(&self, block_count: usize) -> Result<Boundaries, Overflow> {
         let indexes = self.pack_densely(0, block_count)?;
         if indexes.last() != Some(&self.node.entries.len()) {
             return Err(Overflow::Node);
         }
-        let create_boundary = |(boundary, &index)| {
-            let is_end = boundary + 1 == indexes.len();
-            let fence = if is_end { &self.node.high } else { self.get_dense_fence(index) };
-            Boundary { fence: copy_bytes(fence), index }
-        };
-        Ok(indexes.iter().enumerate().map(create_boundary).collect())
+        let mut boundaries = Boundaries::for_blocks(indexes.len() - 1);
+        for &index in &indexes[..indexes.len() - 1] {
+            boundaries.push(self.get_dense_fence(index), index);
+        }
+        boundaries.push(&self.node.high, self.node.entries.len());
+        Ok(boundaries)
     }
 
     /// Returns how many entries from `start` on fit in one node.
@@ -153,13 +149,29 @@ impl<'a> Packer<'a> {
     /// Moves the inner boundaries of `grid` as little as it takes for every block to fit its slot. Returns by how
     /// many entries they have moved in total.
     pub(super) fn move_boundaries(&self, grid: &mut Grid) -> Option<usize> {
-        let (indexes, mut displacement) = (self.fit_indexes(grid)?, 0);
-        for (boundary, &index) in grid.boundaries.iter_mut().zip(&indexes).skip(1).rev().skip(1) {
-            if self.node.level > 0 || index != boundary.index {
-                displacement += index.abs_diff(boundary.index);
-                *boundary = Boundary { fence: copy_bytes(self.node.get_separator(index)), index };
+        let (cells, slot_count) = (&grid.boundaries, grid.boundaries.get_block_count());
+        let mut fitting_mask = 0_u64;
+        for slot in 0..slot_count {
+            let Range { start, end } = cells.get_indexes(slot);
+            fitting_mask |= u64::from(self.can_hold_near_cell(cells, slot, start, end)) << slot;
+        }
+        let indexes = match fitting_mask.count_ones() as usize == slot_count {
+            true if self.node.level == 0 => return Some(0),
+            true => cells.iterate_indexes().collect(),
+            false => self.fit_indexes(grid, fitting_mask)?,
+        };
+        let (mut moved, mut copied_count, mut displacement) =
+            (Boundaries::for_blocks(slot_count), 0, 0);
+        for (number, &index) in indexes[..slot_count].iter().enumerate().skip(1) {
+            if self.node.level > 0 || index != cells.get_index(number) {
+                displacement += index.abs_diff(cells.get_index(number));
+                moved.extend_from(cells, copied_count..number);
+                moved.push(self.node.get_separator(index), index);
+                copied_count = number + 1;
             }
         }
+        moved.extend_from(cells, copied_count..slot_count + 1);
+        grid.boundaries = moved;
         Some(displacement)
     }
 
@@ -170,14 +182,20 @@ impl<'a> Packer<'a> {
     }
 
     /// Returns whether the block in `slot` holds the entries `start..end`. A boundary that has left its index in
-    /// `grid` is a separator.
+    /// `cells` is a separator.
     #[inline(always)]
-    fn can_hold_near_cell(&self, grid: &Grid, slot: usize, start: usize, end: usize) -> bool {
-        let (cells, is_leaf) = (&grid.boundaries, self.node.level == 0);
+    fn can_hold_near_cell(
+        &self,
+        cells: &Boundaries,
+        slot: usize,
+        start: usize,
+        end: usize,
+    ) -> bool {
+        let is_leaf = self.node.level == 0;
         let get_fence = |number: usize, index: usize| {
-            let is_outer = number == 0 || number + 1 == cells.len();
-            match is_outer || (is_leaf && index == cells[number].index) {
-                true => Some(&cells[number].fence[..]),
+            let is_outer = number == 0 || number == cells.get_block_count();
+            match (is_leaf && index == cells.get_index(number)) || is_outer {
+                true => Some(cells.get_fence(number)),
                 false => (0 < index && index < self.node.entries.len())
                     .then(|| self.node.get_separator(index)),
             }
@@ -186,8 +204,8 @@ impl<'a> Packer<'a> {
             return false;
         };
         // An entry separates two fences. Without one, only those of the grid are known to ascend.
-        let is_empty_cell = is_leaf && [cells[slot].index, cells[slot + 1].index] == [start, end];
-        (start < end || is_empty_cell) && self.can_hold(start..end, [low, high], slot == 0)
+        let is_cell = is_leaf && cells.get_indexes(slot) == (start..end);
+        (is_cell || start < end) && self.can_hold(start..end, [low, high], slot == 0)
     }
 
     /// Returns an upper bound on how many of the adjacent entries at `indexes` one block holds. Without it, each
@@ -208,26 +226,28 @@ impl<'a> Packer<'a> {
         1 + indexes.take_while(has_room).count()
     }
 
-    /// Returns indexes near those of `grid` with which every block fits its slot.
-    fn fit_indexes(&self, grid: &Grid) -> Option<Indexes> {
-        let (count, slot_count) = (self.node.entries.len(), grid.boundaries.len() - 1);
-        let cell_indexes: Indexes = grid.boundaries.iter().map(|it| it.index).collect();
-        let cell_fits: SmallVec<[bool; MAX_SLOT_COUNT + 2]> = (0..slot_count)
-            .map(|it| self.can_hold_near_cell(grid, it, cell_indexes[it], cell_indexes[it + 1]))
-            .collect();
-        if !cell_fits.contains(&false) {
-            return Some(cell_indexes);
-        }
-        let fits = |slot: usize, start, end| match cell_indexes[slot..=slot + 1] == [start, end] {
-            true => cell_fits[slot],
-            false => self.can_hold_near_cell(grid, slot, start, end),
+    /// Returns indexes near those of `grid` with which every block fits its slot. `fitting_mask` has a bit for
+    /// each cell that does.
+    fn fit_indexes(&self, grid: &Grid, fitting_mask: u64) -> Option<Indexes> {
+        let (count, cells) = (self.node.entries.len(), &grid.boundaries);
+        let fits = |slot: usize, start, end| match cells.get_indexes(slot) == (start..end) {
+            true => fitting_mask >> slot & 1 == 1,
+            false => self.can_hold_near_cell(cells, slot, start, end),
         };
-        let sizes = EntrySizes::measure(self.node, 0..count);
-        let get_capacity = |[low, high]: &[Boundary; 2]| {
-            let block = sizes.estimate_block(count_common_bytes(&low.fence, &high.fence), 0);
-            sizes.get_capacity(block, self.geometry)
+        let (sizes, slot_count) =
+            (EntrySizes::measure(self.node, 0..count), cells.get_block_count());
+        // Adjacent cells usually have prefixes of one length.
+        let mut previous = (usize::MAX, 0.0);
+        let get_capacity = |slot| {
+            let [low, high] = cells.get_fences(slot);
+            let prefix_length = count_common_bytes(low, high);
+            if prefix_length != previous.0 {
+                let block = sizes.estimate_block(prefix_length, 0);
+                previous = (prefix_length, sizes.get_capacity(block, self.geometry));
+            }
+            previous.1
         };
-        let mut indexes = grid.balance_indexes(grid.boundaries.array_windows().map(get_capacity));
+        let mut indexes = grid.balance_indexes((0..slot_count).map(get_capacity));
         let min_length = self.get_min_length();
         for slot in 0..slot_count - 1 {
             let (start, max_end) = (indexes[slot], count - min_length * (slot_count - 1 - slot));

@@ -6,11 +6,12 @@
 
 use std::ops::Range;
 
+use super::boundaries::Boundaries;
 use super::difference::Difference;
 use super::edit::{BlockEdits, EditBuffers, LeafEditor};
 use super::grid::Grid;
 use super::image::Image;
-use super::layout::{Boundary, Layout};
+use super::layout::Layout;
 use super::node::Node;
 use super::packing::Packer;
 use crate::entries::Edit;
@@ -23,7 +24,7 @@ const MAX_DISTANCE: usize = 6;
 struct Window {
     slots: Range<usize>,
     /// The boundaries that replace those of `slots`, with which every block fits its slot.
-    boundaries: Vec<Boundary>,
+    boundaries: Boundaries,
     /// The number of its entries before the edits.
     initial_count: usize,
 }
@@ -44,7 +45,7 @@ impl LeafEditor<'_> {
         let entry_count = image.get_entry_count() + part.entries.len() - window.initial_count;
         self.max_entries.is_none_or(|max| entry_count <= max).then_some(())?;
         let difference = self.store_window(image, window, blocks);
-        image.layout.boundaries.last_mut()?.index = entry_count;
+        image.set_entry_count(entry_count);
         Some(difference)
     }
 
@@ -55,12 +56,14 @@ impl LeafEditor<'_> {
         Window { slots, boundaries, .. }: Window,
         blocks: &[BlockEdits<'_>],
     ) -> Difference {
-        let (mut difference, new_end) = (Difference::default(), slots.start + boundaries.len() - 1);
-        let old_boundaries = &image.layout.boundaries[slots.start..=slots.end];
+        let (mut difference, new_end) =
+            (Difference::default(), slots.start + boundaries.get_block_count());
         // A bit for each boundary of the window that stays, and then for each slot that keeps its range.
         let mut kept_mask = 0_u64;
-        for (index, (old, new)) in old_boundaries.iter().zip(&boundaries).enumerate() {
-            kept_mask |= u64::from(compare_keys(&old.fence, &new.fence).is_eq()) << index;
+        for number in 0..=slots.len().min(boundaries.get_block_count()) {
+            let old = image.layout.boundaries.get_fence(slots.start + number);
+            kept_mask |=
+                u64::from(compare_keys(old, boundaries.get_fence(number)).is_eq()) << number;
         }
         let changed_mask = !(kept_mask & kept_mask >> 1) << slots.start;
         let is_changed = |slot: &usize| changed_mask >> slot & 1 == 1;
@@ -70,15 +73,14 @@ impl LeafEditor<'_> {
             .next()
             .map_or(0..0, |first| first..changed_slots.next_back().unwrap_or(first) + 1);
         let edited_mask = blocks.iter().fold(0_u64, |mask, block| mask | 1 << block.index);
-        image.layout.boundaries.splice(slots.start..=slots.end, boundaries);
+        image.layout.boundaries.replace_blocks(slots.clone(), boundaries);
 
         let EditBuffers { bytes, part } = self.buffers;
         for slot in slots.start..new_end {
             let (layout, geometry) = (&image.layout, image.layout.geometry);
             let offset = geometry.get_offset(slot);
             if (changed_mask | edited_mask) >> slot & 1 == 1 {
-                let indexes = [layout.boundaries[slot].index, layout.boundaries[slot + 1].index];
-                let plan = layout.plan_block(part, slot, indexes).expect("the block fits its slot");
+                let plan = layout.plan_block(part, slot).expect("the block fits its slot");
                 bytes.clear();
                 plan.encode(self.checksum_key, self.pointer, offset, bytes);
                 let end = image.store_block(slot, bytes).end;
@@ -94,7 +96,7 @@ impl LeafEditor<'_> {
 
 /// Returns whether a leaf that ends with `key` is the last of an ascending run.
 fn is_near_low(layout: &Layout, key: &[u8]) -> bool {
-    let [low, high] = [0, layout.get_block_count()].map(|index| &layout.boundaries[index].fence);
+    let [low, high] = layout.boundaries.get_outer_fences();
     interpolate(key, low, high) < OPEN_RANGE_POSITION
 }
 
@@ -111,7 +113,7 @@ fn merge_slots(
     let (mut blocks, mut initial_count) = (blocks.iter().peekable(), 0);
     for index in slots {
         let block = image.get_block(index);
-        let prefix = &image.layout.boundaries[index].fence[..block.get_prefix_length()];
+        let prefix = &image.layout.boundaries.get_fence(index)[..block.get_prefix_length()];
         let edits = blocks.next_if(|it| it.index == index).map_or(&[][..], |it| it.edits);
         BlockEdits { index, edits }
             .merge_entries(block, |suffix, value| entries.push_stored(prefix, suffix, value));
@@ -131,7 +133,7 @@ fn pack_tail(image: &Image, blocks: &[BlockEdits<'_>], part: &mut Node) -> Optio
     let initial_count = merge_slots(image, (slots.clone(), blocks), part, |_, _| {});
     is_near_low(layout, part.entries.get_last_key()?).then_some(())?;
     [part.low, part.high] =
-        [slots.start, slots.end].map(|it| copy_bytes(&layout.boundaries[it].fence));
+        [slots.start, slots.end].map(|it| copy_bytes(layout.boundaries.get_fence(it)));
     let boundaries = Packer::new(part, layout.geometry).list_dense_boundaries(slot_count).ok()?;
     Some(Window { slots, boundaries, initial_count })
 }
@@ -160,14 +162,11 @@ fn find_slots(image: &Image, blocks: &[BlockEdits<'_>]) -> Option<Range<usize>> 
 /// Returns `None` if the leaf is not on a grid, or the blocks around `blocks` have too little room.
 fn balance_cells(image: &Image, blocks: &[BlockEdits<'_>], part: &mut Node) -> Option<Window> {
     let slots = find_slots(image, blocks)?;
-    let copy_boundary = |number: usize, index| Boundary {
-        fence: copy_bytes(&image.layout.boundaries[number].fence),
-        index,
-    };
-    let mut grid = Grid { boundaries: Vec::with_capacity(slots.len() + 1) };
-    grid.boundaries.push(copy_boundary(slots.start, 0));
-    let add_boundary = |slot, end| grid.boundaries.push(copy_boundary(slot + 1, end));
-    let initial_count = merge_slots(image, (slots.clone(), blocks), part, add_boundary);
+    let mut grid = Grid { boundaries: Boundaries::for_blocks(slots.len()) };
+    grid.boundaries.extend_from(&image.layout.boundaries, slots.start..slots.end + 1);
+    grid.boundaries.set_index(0, 0);
+    let set_index = |slot, end| grid.boundaries.set_index(slot + 1 - slots.start, end);
+    let initial_count = merge_slots(image, (slots.clone(), blocks), part, set_index);
     Packer::new(part, image.layout.geometry).move_boundaries(&mut grid)?;
     Some(Window { slots, boundaries: grid.boundaries, initial_count })
 }

@@ -30,7 +30,7 @@ impl Block<'_> {
             let is_same_size = from.suffix_length.is_none_or(|length| length == suffix.len())
                 && from.value_tag.is_none_or(|tag| tag == get_value_tag(value));
             is_same_size.then_some(())?;
-            append_lengths(old, || (suffix.len(), value), &mut bytes);
+            append_lengths(&old, || (suffix.len(), value), &mut bytes);
             bytes.extend_from_slice(suffix);
             bytes.extend_from_slice(value.bytes);
         }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use farleaf_fabric::{Purpose, Semaphore, Timestamp};
+use farleaf_fabric::{Purpose, Semaphore, Timestamp, prefetch};
 use smallvec::SmallVec;
 
 use super::batch::{Batch, BatchCommitter, BatchError, Staging};
@@ -26,9 +26,6 @@ use crate::locks::{Guard, HotRange, NodeLockState};
 use crate::operation::Operation;
 use crate::range_map::PREFETCH_GROUP;
 use crate::structure::{PostedCommit, Structure};
-
-/// The blocks of this many operations of a leaf are prefetched.
-const PREFETCHED_OPERATION_COUNT: usize = 6;
 
 /// One use of a leaf by its queue.
 #[derive(Clone, Copy)]
@@ -161,12 +158,13 @@ impl Combiner {
                 None => self.spawn_task(self.clone().lock_and_commit(state.clone())),
             }
         }
-        guards.iter().for_each(|guard| guard.get_image().prefetch_fences());
+        for guard in &guards {
+            guard.get_image().prefetch_fences();
+            guard.get_state().hot_range.borrow().as_deref().inspect(|&range| prefetch(range));
+        }
         for guard in &guards {
             self.queues.with_queue(guard.get_state(), |LeafQueue { operations, .. }| {
-                let keys = operations.iter().map(|it| it.get_key());
-                keys.take(PREFETCHED_OPERATION_COUNT)
-                    .for_each(|key| guard.get_image().prefetch_block(key));
+                guard.get_image().prefetch_blocks(operations.iter().map(Operation::get_key));
             });
         }
         guards.into_iter().for_each(|guard| self.commit_queue(guard));

@@ -22,7 +22,6 @@ use crate::locks::Guard;
 use crate::operation::{Operation, OperationResult, Redirect, Rejection, Sender};
 use crate::request::WriteRef;
 use crate::structure::OverflowChanges;
-use crate::write_order::get_bucket;
 
 /// A batch of up to this many operations is evaluated without an allocation for its edits.
 const INLINE_COUNT: usize = 16;
@@ -109,7 +108,12 @@ impl BatchCommitter {
     ) {
         evaluation.regrouping.stamp = self.structure.locks.order.get_stamp();
         evaluation.edits.reserve(operations.len());
-        if operations.iter().any(|it| it.header.is_block_read()) {
+        let mut has_block_read = false;
+        for operation in operations {
+            self.structure.locks.order.prefetch_stamp(operation.bucket.into());
+            has_block_read |= operation.header.is_block_read();
+        }
+        if has_block_read {
             self.prepare_block_reads(guard, operations);
         }
         let (guard, mut cursor) = (&*guard, BlockCursor::new(guard.get_image()));
@@ -189,7 +193,7 @@ impl BatchCommitter {
     ) {
         let Candidate { index, operation, write, stored, current, reference, arena } = candidate;
         let (order, history) = (&self.structure.locks.order, &guard.get_state().history);
-        let (bucket, remote) = (get_bucket(write.key), operation.get_remote());
+        let (bucket, remote) = (usize::from(operation.bucket), operation.get_remote());
         let is_current = remote.is_none_or(|remote| {
             order.is_current(history.get(), bucket, stored.is_some(), remote.sender.echo.get())
                 || self.fabric.has_bug(SeededBug("apply-without-echo"))

@@ -50,7 +50,8 @@ impl Sorter<'_> {
             let coordinate = get_coordinate(self.get_operation(*word).get_key(), skip_count);
             *word = coordinate & !self.index_mask | *word & self.index_mask;
         }
-        words.sort_unstable();
+        // The stable sort merges ascending runs, such as the requests of one sender or one poll.
+        words.sort();
         let count = words.len();
         for ties in words.chunk_by_mut(|left, right| left ^ right <= self.index_mask) {
             match ties.len() {
