@@ -26,6 +26,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Room for a second chunk, and for the messages besides answers.
 const ANSWER_SLACK_BYTES: u64 = 3 * CHUNK_HEADER_BYTES as u64;
 
+/// This many requests to one peer pay for a frame of their own, so they do not wait for the pace.
+const MAX_PACED_REQUEST_COUNT: usize = 128;
+
 /// A poll reads no more than the traffic of this many polls suggests, so late answers cost no more.
 const RECENT_POLL_COUNT: usize = 4;
 
@@ -55,6 +58,8 @@ struct PeerState {
     writer: StreamWriter,
     reader: StreamReader,
     doorbell_read: Option<Ticket>,
+    /// The requests since `writer` last had no unsent bytes.
+    unsent_count: usize,
     /// The bytes that the outstanding answers probably take.
     expected_length: u64,
     /// The bytes of the answers that were requested or received after each of the last polls.
@@ -121,6 +126,13 @@ impl Outbox {
         let state = &mut *peer.state.borrow_mut();
         if state.writer.unsent.is_empty() {
             self.activate_peer(peer, state);
+            state.unsent_count = 0;
+        }
+        state.unsent_count += 1;
+        if state.unsent_count == MAX_PACED_REQUEST_COUNT
+            && let Some([requests, _]) = state.streams
+        {
+            requests.get_link(&self.session).expedite();
         }
         if state.expected_length == 0 {
             state.progressed_at = self.session.fabric.get_time();

@@ -4,6 +4,9 @@
 //! the tail passed them, and a late insert costs several times as much, so the backlog would grow. A tail therefore
 //! commits its queue only up to a *watermark*: the key at which the writes of too many such senders end. The senders
 //! that are ahead get no answers meanwhile, and those that are behind catch up (journal/holder-backlog.md).
+//!
+//! Senders without a backlog are up to one pace apart, since each sends at its own time. The writes above the last one
+//! of any sender then miss one commit. They are the youngest, so the longest latency stays (journal/holder-cost.md).
 
 use std::time::Duration;
 
@@ -23,6 +26,8 @@ const OUTLIER_DIVISOR: usize = 8;
 const MAX_WAIT_SHARE: f32 = 0.4;
 /// The queue takes this many writes of its own worker, plus as many as were below its last watermark.
 const MIN_LOCAL_COUNT: usize = 256;
+/// The last write of a sender without a backlog tells its position only if it has queued this many.
+const MIN_SENDER_COUNT: usize = 8;
 
 /// The state of the queue of one tail.
 #[derive(Default)]
@@ -34,6 +39,8 @@ pub(super) struct Watermark {
     sampled_at: Option<Timestamp>,
     /// How many further writes of this worker the queue takes, while it has a watermark.
     local_room: Option<usize>,
+    /// The operations with earlier stamps have been postponed by one commit already.
+    postponed_tick: u64,
 }
 
 impl Watermark {
@@ -49,8 +56,8 @@ impl Watermark {
         let Some(range) = range.as_ref().filter(|range| {
             range.tail == state.pointer && needs_watermark(responder, range, operations)
         }) else {
-            *self = Self::default();
-            return Vec::new();
+            *self = Self { postponed_tick: self.postponed_tick, ..Self::default() };
+            return self.take_newest_operations(order, state, operations);
         };
         let (now, max_wait) =
             (responder.fabric.get_time(), responder.worker.options.timeout.mul_f32(MAX_WAIT_SHARE));
@@ -64,6 +71,41 @@ impl Watermark {
             .map(|operations| operations.iter().filter(|it| !it.is_remote()).count());
         self.local_room = Some((MIN_LOCAL_COUNT + earlier_count).saturating_sub(later_count));
         later
+    }
+
+    /// As [`Watermark::take_later_operations`] without a backlog: it removes the writes that are above the last one of
+    /// any sender, unless they have missed a commit before.
+    fn take_newest_operations(
+        &mut self,
+        order: &WriteOrder,
+        state: &NodeLockState,
+        operations: &mut Vec<Operation>,
+    ) -> Vec<Operation> {
+        let range = state.hot_range.borrow();
+        let range = range.as_ref().filter(|range| range.tail == state.pointer);
+        let leaf_length = range.and_then(|range| range.forecast_entry_count.get());
+        let Some(leaf_length) = leaf_length.filter(|&length| operations.len() > length) else {
+            return Vec::new();
+        };
+        // By the slot of a sender, the number of its operations, and that of all up to its last one.
+        let (mut senders, mut min_count) = (Vec::new(), 0);
+        for (end, operation) in (1..).zip(&*operations) {
+            if let Some(slot) = operation.get_remote().map(|it| it.sender.slot as usize) {
+                senders.resize(senders.len().max(slot + 1), (0, 0));
+                senders[slot] = (senders[slot].0 + 1, end);
+            }
+            if operation.get_stamp() < self.postponed_tick || !operation.is_write() {
+                min_count = end;
+            }
+        }
+        let ends = senders.into_iter().filter(|it| it.0 >= MIN_SENDER_COUNT).map(|it| it.1);
+        let count = min_count.max(ends.min().unwrap_or(operations.len()));
+        // So few would stay in the tail anyway.
+        if count + leaf_length / 2 >= operations.len() {
+            return Vec::new();
+        }
+        self.postponed_tick = order.advance_tick();
+        operations.split_off(count)
     }
 
     /// Returns how many of `operations` are below the watermark of `range`.
