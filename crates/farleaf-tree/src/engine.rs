@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet, Timestamp};
@@ -31,6 +31,8 @@ use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
 use crate::routes::fences::send_fences;
 use crate::statistics::Statistics;
 
+/// An engine that defers reads answers about this many at a time.
+const READS_PER_SLICE: usize = 16;
 const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
 /// A graceful end that takes longer than this becomes an abrupt one.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -124,6 +126,10 @@ pub struct Engine {
     phase: Phase,
     waiting: RequestQueues,
     waiting_lookups: VecDeque<DetachedLookup>,
+    /// A poll answers no further read while the caller has this many results to pop.
+    max_result_count: usize,
+    /// The waker of the last poll, if that may have left reads unanswered whose replies have arrived.
+    deferred_reads: Option<Waker>,
     timeout_check: Option<Sleep>,
     /// The time of the last poll in microseconds, and the result of `get_queue_lengths` after it.
     queue_sample: (u64, [usize; 6]),
@@ -165,6 +171,8 @@ impl Engine {
             phase,
             waiting: RequestQueues::default(),
             waiting_lookups: VecDeque::new(),
+            max_result_count: usize::MAX,
+            deferred_reads: None,
             timeout_check: None,
             queue_sample: Default::default(),
             cancellation_source: None,
@@ -279,15 +287,40 @@ impl Engine {
         }
     }
 
+    /// Lets [`Engine::poll`] leave most reads whose replies have arrived to [`Engine::pop_completion`], which answers
+    /// a few at a time. Their results are then in the processor's cache when the caller uses them, and each reuses
+    /// the memory of an earlier one. The driver calls [`Engine::answer_deferred_reads`] before each turn.
+    pub fn defer_reads(&mut self) {
+        self.max_result_count = READS_PER_SLICE;
+    }
+
+    /// Answers the reads that [`Engine::pop_completion`] has not reached.
+    pub fn answer_deferred_reads(&mut self) {
+        self.resume_reads(usize::MAX);
+    }
+
+    fn resume_reads(&mut self, max_result_count: usize) {
+        if let (Some(waker), Phase::Running(session)) = (self.deferred_reads.take(), &self.phase) {
+            self.worker.pending.rewind_completions();
+            let context = &mut Context::from_waker(&waker);
+            let is_deferred = session.layers.reader.poll_reads(context, max_result_count);
+            self.deferred_reads = is_deferred.then_some(waker);
+            self.worker.pending.flush_results();
+        }
+    }
+
     /// Returns the next finished request.
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
+        while self.deferred_reads.is_some() && !self.worker.pending.has_completion() {
+            self.resume_reads(self.max_result_count);
+        }
         self.worker.pending.pop_completion()
     }
 
-    /// Returns whether [`Engine::pop_completion`] has a result.
+    /// Returns whether [`Engine::pop_completion`] has a result, or has reads to answer.
     pub fn has_completion(&self) -> bool {
-        self.worker.pending.has_completion()
+        self.worker.pending.has_completion() || self.deferred_reads.is_some()
     }
 
     /// Runs everything that is ready. Call it after [`Engine::submit`], after the driver has moved
@@ -359,6 +392,8 @@ impl Engine {
             }
             Phase::Running(session) => {
                 let (layers, pending) = (&session.layers, &self.worker.pending);
+                let is_deferred = layers.reader.poll_reads(context, self.max_result_count);
+                self.deferred_reads = is_deferred.then(|| context.waker().clone());
                 layers.receive_replies(context);
                 if pending.has_steps() {
                     // Their tasks then start the next steps in this poll.
@@ -473,7 +508,7 @@ impl Engine {
     /// Refuses new requests, finishes the pending ones, and leaves the pool without work for a
     /// recoverer. Poll until the state is [`EngineState::Closed`].
     pub fn close(&mut self) {
-        self.is_closing = true;
+        (self.is_closing, self.max_result_count) = (true, usize::MAX);
     }
 
     /// Returns what the engine is doing.

@@ -159,9 +159,8 @@ impl Layers {
         self.delegator.restore_hints().await;
     }
 
-    /// Handles the replies that no task waits for. It precedes the run of the tasks.
+    /// Handles the replies to writes that no task waits for. It precedes the run of the tasks.
     pub(crate) fn receive_replies(&self, context: &mut task::Context<'_>) {
-        self.reader.poll_reads(context);
         self.writer.receive_answers();
         self.writer.poll_block_writes(context);
     }

@@ -600,6 +600,21 @@ impl PendingTable {
         self.flush_results();
     }
 
+    /// Returns the number of results that the caller has not popped.
+    #[inline]
+    pub(crate) fn get_result_count(&self) -> usize {
+        let state = self.state.borrow();
+        state.results.len() + state.completions.len()
+    }
+
+    /// Lets the next completions reuse the memory of the last ones, if all of those have been popped.
+    pub(crate) fn rewind_completions(&self) {
+        let completions = &mut self.state.borrow_mut().completions;
+        if completions.is_empty() {
+            completions.clear();
+        }
+    }
+
     #[inline]
     pub(crate) fn has_completion(&self) -> bool {
         !self.state.borrow().completions.is_empty()

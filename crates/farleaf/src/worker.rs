@@ -125,7 +125,8 @@ impl Worker {
         if options.uses_flow_control {
             fabric.enable_flow_control();
         }
-        let engine = Engine::new(fabric.clone(), engine_options);
+        let mut engine = Engine::new(fabric.clone(), engine_options);
+        engine.defer_reads();
         let mut worker = Self { engine, driver, is_time_current: false };
         let timeout = options.get_connect_timeout();
         let is_permanent = |error: &JoinError| match error {
@@ -197,6 +198,7 @@ impl Worker {
     /// completion is ready. It may return early with no completion.
     pub fn poll(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.is_time_current = false;
+        self.engine.answer_deferred_reads();
         self.driver.is_latency_sensitive = self.engine.get_pending_count() > 0;
         self.driver.run_turn(timeout, |context| {
             self.engine.poll(context);
@@ -204,7 +206,8 @@ impl Worker {
         })
     }
 
-    /// Returns a finished request.
+    /// Returns a finished request. It decodes the replies to reads as it reaches them, so using each result before
+    /// popping many more is fastest.
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
         self.engine.pop_completion()

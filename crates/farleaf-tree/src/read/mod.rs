@@ -36,7 +36,7 @@ mod scheduler;
 mod tail_clock;
 mod tails;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task;
@@ -61,6 +61,8 @@ pub(crate) struct Reader {
     block_lookups: BlockLookups,
     restarted_lookups: RefCell<VecDeque<DetachedLookup>>,
     scheduler: Rc<Scheduler>,
+    /// The member whose queues are polled first.
+    next_member: Cell<usize>,
 }
 
 impl Reader {
@@ -73,6 +75,7 @@ impl Reader {
             block_lookups: BlockLookups::new(locator, scheduler.clone()),
             restarted_lookups: RefCell::default(),
             scheduler,
+            next_member: Cell::default(),
         })
     }
 
@@ -121,19 +124,39 @@ impl Reader {
         self.scheduler.route_operations();
     }
 
-    /// Advances the lookups and scans whose reads have returned.
-    pub(crate) fn poll_reads(&self, context: &mut task::Context<'_>) {
-        let members = 0..self.context.session.get_member_count();
-        members.clone().for_each(|member| while self.block_lookups.poll_batch(member, context) {});
+    /// Advances the lookups and scans whose reads have returned, until the caller has `max_result_count` results
+    /// to pop. Returns whether it has stopped for that reason.
+    pub(crate) fn poll_reads(
+        &self,
+        context: &mut task::Context<'_>,
+        max_result_count: usize,
+    ) -> bool {
+        let (pending, member_count) =
+            (&self.context.worker.pending, self.context.session.get_member_count());
         // An operation may move to a queue that has been polled.
-        let mut has_advanced = true;
-        while std::mem::take(&mut has_advanced) {
-            for member in members.clone() {
-                while self.scheduler.poll_operation(member, context) {
-                    has_advanced = true;
+        let mut idle_count = 0;
+        while idle_count < member_count {
+            let member = self.next_member.get();
+            for poll_queue in [Self::poll_batch, Self::poll_operation] {
+                while poll_queue(self, member, context) {
+                    if pending.get_result_count() >= max_result_count {
+                        return true;
+                    }
+                    idle_count = 0;
                 }
             }
+            self.next_member.set((member + 1) % member_count);
+            idle_count += 1;
         }
+        false
+    }
+
+    fn poll_batch(&self, member: usize, context: &mut task::Context<'_>) -> bool {
+        self.block_lookups.poll_batch(member, context)
+    }
+
+    fn poll_operation(&self, member: usize, context: &mut task::Context<'_>) -> bool {
+        self.scheduler.poll_operation(member, context)
     }
 
     /// Returns the stored form of the value of `key` if it is a reference to overflow nodes, and otherwise no

@@ -4,6 +4,7 @@ mod admin;
 mod client;
 mod concurrency;
 mod connecting;
+mod deferred_reads;
 mod dns;
 mod lifecycle;
 mod long_computations;
