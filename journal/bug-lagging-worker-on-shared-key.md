@@ -21,4 +21,7 @@ Without the second part, the holder declined the parked write before its echo co
 and in the first 5 s at 200 ms. That is older than the rule. Four seeds at each of six delays from 50 to 200 ms had 156 timeouts without the rule, and 94 with the rule and the fix.
 A longer wait for the echo of every sender that reports a delay removed only a few of those.
 
+**A slow holder now names its proxy.** A trace showed one more step in those seconds. The distant holder found its lag, unlocked the leaf and told its senders to lock it, and another distant worker won that race.
+It now hands the leaf to its proxy. At 40 and 60 ms, 2 of 30 seeds have a timeout instead of 7. We had first guessed that the cached lock expired too early, and keeping it for six peak round trips changed nothing.
+
 **Tests.** `workers_that_have_detected_their_lag_have_no_timeout_on_a_shared_key` covers the fix. `lagging_workers_delete_a_key_that_a_near_one_writes_20_times_per_second` also counts the first seconds. It passes at 40 and 60 ms for its one seed, and longer delays were not measured [again](slow-holders.md).

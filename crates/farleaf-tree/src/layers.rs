@@ -91,17 +91,17 @@ impl Layers {
         let delegator =
             Delegator::new(context.clone(), outbox.clone(), locks.order.clone(), admission.clone());
         let responder = Responder::start(context.clone(), inbox.clone(), locks.order.clone());
-        let balancer = Balancer {
+        let balancer = Rc::new(Balancer {
             context: context.clone(),
             admission: admission.clone(),
             locks: locks.clone(),
             delegator: delegator.clone(),
             responder: responder.clone(),
             loads: Default::default(),
-        };
+        });
         let proxy_selector = ProxySelector {
             context: context.clone(),
-            locks: locks.clone(),
+            balancer: balancer.clone(),
             delegator: delegator.clone(),
             responder: responder.clone(),
         };

@@ -10,10 +10,9 @@ use farleaf_pool::Delay;
 use futures::future::join_all;
 
 use super::progress::SAMPLE_INTERVAL;
-use super::{Delegator, Responder};
+use super::{Balancer, Delegator, Responder};
 use crate::context::{Context, deref_to_context};
 use crate::delay::{SLOW_FACTOR, is_slower};
-use crate::locks::LockTable;
 
 /// The peers whose reports one search reads.
 const COMPARED_PEER_COUNT: usize = 8;
@@ -22,7 +21,7 @@ const RETENTION_FACTOR: u32 = 2;
 
 pub(crate) struct ProxySelector {
     pub(crate) context: Rc<Context>,
-    pub(crate) locks: Rc<LockTable>,
+    pub(crate) balancer: Rc<Balancer>,
     pub(crate) delegator: Rc<Delegator>,
     pub(crate) responder: Rc<Responder>,
 }
@@ -36,9 +35,11 @@ impl ProxySelector {
         loop {
             let proxy = self.select_proxy().await;
             self.awaits_proxy.set(false);
-            if self.worker.proxy.replace(proxy).is_none() && proxy.is_some() {
+            if self.worker.proxy.replace(proxy).is_none()
+                && let Some(proxy) = proxy
+            {
                 self.fabric.count_event("worker_slow");
-                self.locks.release_unused_nodes();
+                self.balancer.yield_leaves(proxy);
             }
             self.session.sleep_coarsely(SAMPLE_INTERVAL).await;
         }

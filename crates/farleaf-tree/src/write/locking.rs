@@ -64,18 +64,18 @@ impl LeafLocker {
             if attempt == 0 && self.contention.should_yield_tail(state) {
                 self.fabric.sleep(self.fabric.get_round_trip() * YIELD_ROUND_TRIPS).await;
             }
-            if !self.may_hold_leaves() {
+            if let Some(successor) = state.get_successor() {
+                let queue = self.queues.take_operations(state).into_iter();
+                let direct =
+                    queue.filter_map(|it| self.redirect_operation(successor, it)).collect();
+                self.queues.requeue_operations(state, direct);
+            } else if !self.may_hold_leaves() {
                 let remote: Vec<_> = self.queues.with_queue(state, |it| {
                     it.operations.extract_if(.., |it| it.is_remote()).collect()
                 });
                 remote
                     .into_iter()
                     .for_each(|it| self.responder.decline_operation(it, Redirect::Lock));
-            } else if let Some(successor) = state.get_successor() {
-                let queue = self.queues.take_operations(state).into_iter();
-                let direct =
-                    queue.filter_map(|it| self.redirect_operation(successor, it)).collect();
-                self.queues.requeue_operations(state, direct);
             }
             if self.queues.is_empty(state) {
                 break;

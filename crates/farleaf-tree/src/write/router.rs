@@ -268,7 +268,11 @@ impl Writer {
                 self.may_serve_leaf(state)
             })
         {
-            self.responder.decline_operation(operation, Redirect::Lock);
+            let is_handed_off = state.get_successor().is_some();
+            let redirect =
+                is_handed_off.then(|| self.delegator.find_successor(operation.get_probe()));
+            self.responder
+                .decline_operation(operation, redirect.flatten().unwrap_or(Redirect::Lock));
             return self.locks.release_if_unused(state);
         }
         if !operation.is_remote() && operation.is_write() {
