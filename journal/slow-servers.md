@@ -71,6 +71,7 @@ It was back after about 6 s. What failed on the way:
   It now hands them off.
 - **Merging the empty rest of a relocated leaf at once.** The merge sometimes took the new leaf back.
 - **Letting a new verdict replace an old one.** The relieved member looked prompt, so the next weakest took its place, and the load came back.
+- **Letting no verdict replace one of the last 20 s.** A link that was merely busy in a cold start was avoided, and a server that then got 100 ms of delay was not. A verdict now keeps its round trip, and yields to twice that.
 
 ## Whether each part is needed
 

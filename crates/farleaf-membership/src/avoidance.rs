@@ -20,6 +20,8 @@ const MIN_AVOIDANCE_TIME: Duration = Duration::from_secs(20);
 const MAX_AVOIDANCE_TIME: Duration = Duration::from_secs(640);
 /// The other members take the load, so at most one in this many is avoided, rounded up.
 const MEMBERS_PER_AVOIDED: usize = 8;
+/// A member replaces an avoided one at once if its round trip is this many times the longest that one has had.
+const REPLACEMENT_FACTOR: u32 = 2;
 const MAX_RANDOM_INTERVAL: Duration = Duration::from_millis(800);
 
 /// Why a member is avoided.
@@ -34,6 +36,8 @@ pub(super) enum Cause {
 #[derive(Clone, Copy)]
 struct Verdict {
     cause: Cause,
+    /// The longest sample for which the verdict was recorded.
+    round_trip: Duration,
     recorded_at: Timestamp,
     duration: Duration,
 }
@@ -49,11 +53,11 @@ impl Verdict {
 pub(super) struct Verdicts(RefCell<BTreeMap<Incarnation, Verdict>>);
 
 impl Verdicts {
-    /// Records that the member with `incarnation`, one of `member_count`, is late at `now`. If too many
-    /// are avoided, it replaces one that has been prompt for [`MIN_AVOIDANCE_TIME`], or is ignored.
+    /// Records that the member with `incarnation`, one of `member_count`, is late at `now` with `round_trip`. If too
+    /// many are avoided, it replaces one that was much less late or has been prompt for [`MIN_AVOIDANCE_TIME`], or is ignored.
     pub(super) fn record_verdict(
         &self,
-        (incarnation, cause): (Incarnation, Cause),
+        (incarnation, cause, round_trip): (Incarnation, Cause, Duration),
         member_count: usize,
         now: Timestamp,
     ) {
@@ -61,19 +65,26 @@ impl Verdicts {
         verdicts.retain(|_, verdict| now < verdict.recorded_at + 2 * verdict.duration);
         let others = verdicts.iter().filter(|it| *it.0 != incarnation && it.1.is_current(now));
         if others.clone().count() >= member_count.div_ceil(MEMBERS_PER_AVOIDED) {
-            let oldest = others.min_by_key(|it| it.1.recorded_at);
-            let oldest = oldest.filter(|it| now - it.1.recorded_at >= MIN_AVOIDANCE_TIME);
+            let is_replaceable = |verdict: &Verdict| {
+                now - verdict.recorded_at >= MIN_AVOIDANCE_TIME
+                    || verdict.round_trip * REPLACEMENT_FACTOR < round_trip
+            };
+            let oldest = others.filter(|it| is_replaceable(it.1)).min_by_key(|it| it.1.recorded_at);
             let Some((&replaced, _)) = oldest else { return };
             verdicts.remove(&replaced);
         }
-        let (cause, duration) = match verdicts.get(&incarnation) {
-            Some(verdict) if verdict.is_current(now) => {
-                (cause.max(verdict.cause), verdict.duration)
-            }
-            Some(verdict) => (cause, MAX_AVOIDANCE_TIME.min(2 * verdict.duration)),
-            None => (cause, MIN_AVOIDANCE_TIME),
+        let new = Verdict { cause, round_trip, recorded_at: now, duration: MIN_AVOIDANCE_TIME };
+        let verdict = match verdicts.get(&incarnation) {
+            Some(old) if old.is_current(now) => Verdict {
+                cause: cause.max(old.cause),
+                round_trip: round_trip.max(old.round_trip),
+                duration: old.duration,
+                ..new
+            },
+            Some(old) => Verdict { duration: MAX_AVOIDANCE_TIME.min(2 * old.duration), ..new },
+            None => new,
         };
-        verdicts.insert(incarnation, Verdict { cause, recorded_at: now, duration });
+        verdicts.insert(incarnation, verdict);
     }
 
     /// Lets the verdict on the member with `incarnation`, if there is one, start again at `now`.
@@ -159,11 +170,23 @@ mod tests {
     }
 
     fn record_slow(verdicts: &Verdicts, member: u64, time_s: u64) {
-        verdicts.record_verdict(
-            (Incarnation(member), Cause::Slow),
-            12,
-            Timestamp(time_s * 1_000_000_000),
-        );
+        record_round_trip(verdicts, member, time_s, 30);
+    }
+
+    fn record_round_trip(verdicts: &Verdicts, member: u64, time_s: u64, round_trip_ms: u64) {
+        let sample = (Incarnation(member), Cause::Slow, Duration::from_millis(round_trip_ms));
+        verdicts.record_verdict(sample, 12, Timestamp(time_s * 1_000_000_000));
+    }
+
+    #[test]
+    fn a_much_slower_member_replaces_an_avoided_one_at_once() {
+        let verdicts = Verdicts::default();
+        record_round_trip(&verdicts, 7, 0, 90);
+        record_round_trip(&verdicts, 9, 1, 30);
+        record_round_trip(&verdicts, 3, 2, 60);
+        assert_eq!(list_avoided(&verdicts, 2), [7, 9]);
+        record_round_trip(&verdicts, 3, 3, 110);
+        assert_eq!(list_avoided(&verdicts, 3), [3, 7]);
     }
 
     #[test]

@@ -277,7 +277,8 @@ pub(super) async fn watch_for_slow_members(
             } else {
                 continue;
             };
-            verdicts.record_verdict((member.incarnation, cause), members.len(), fabric.get_time());
+            let sample = (member.incarnation, cause, scores.round_trips[index]);
+            verdicts.record_verdict(sample, members.len(), fabric.get_time());
         }
     }
 }
