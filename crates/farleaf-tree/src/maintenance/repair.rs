@@ -231,6 +231,10 @@ impl TreeRepairer {
             if self.fabric.choose_index(self.session.directory.get_live_count()) >= lease_count {
                 continue;
             }
+            // The faster workers would wait for the locks of its merges.
+            if self.has_proxy() {
+                continue;
+            }
             if self.structure.admission.is_congested()
                 && self.fabric.choose_index(CONGESTED_SWEEP_DIVISOR) > 0
             {
