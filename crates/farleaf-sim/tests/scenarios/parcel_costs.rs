@@ -148,3 +148,16 @@ fn a_lookup_in_the_tail_of_a_short_run_takes_one_round_trip() {
 
     assert!(get_lookup_round_trips(&report) <= 1.05, "{report}");
 }
+
+/// An entry takes 66 bytes on its two replicas. Senders are up to one pace apart, so a tail that followed the
+/// first of them would write many leaves twice.
+#[test]
+fn a_fast_tail_writes_most_of_its_leaves_once() {
+    let mut options = BenchmarkOptions::new("single-tail", NetworkProfile::Fast);
+    (options.fleet.worker_count, options.fleet.entry_count) = (32, 20_000);
+    (options.server_count, options.rate) = (4, 1_500_000.0);
+    (options.warmup, options.duration) = (Duration::from_millis(1200), Duration::from_millis(300));
+    let report = run_benchmark(&options).unwrap();
+
+    assert!(report.step.get_wire_bytes(&[Purpose::Commit]) <= 73.0, "{report}");
+}
