@@ -167,7 +167,9 @@ impl GroupCopy<'_> {
         // Pointers do lead to the nodes of a lost or removed shard, and the extent may have held that shard before.
         let has_stale_pointers = purpose == Purpose::Reset
             || self.lease.configuration.get_renewed_generation(self.transfer).is_some();
-        if is_dirty && has_stale_pointers && !fabric.has_bug(SeededBug("keep-reset-images")) {
+        let keeps_images = fabric.has_bug(SeededBug("keep-reset-images"))
+            || fabric.has_bug(SeededBug("keep-cache-and-reset-images"));
+        if is_dirty && has_stale_pointers && !keeps_images {
             for node in Table::list_nodes(self.table) {
                 link.write(geometry.locate_image(target.extent, node), &[0; NODE_BYTES]);
             }

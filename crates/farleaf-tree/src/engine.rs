@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet, Timestamp};
+use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, SeededBug, Sleep, TaskSet, Timestamp};
 use farleaf_membership::{JoinError, Joiner, Lease, SessionEnd, Supervisor};
 use farleaf_pool::Session;
 use futures::FutureExt;
@@ -432,7 +432,9 @@ impl Engine {
 
     fn start_session(&mut self, lease: Rc<Lease>) -> RunningSession {
         let previous_lease = self.previous_lease.replace(lease.id);
-        if self.previous_epoch.is_some_and(|epoch| epoch < lease.configuration.salvage_epoch) {
+        if self.previous_epoch.is_some_and(|epoch| epoch < lease.configuration.salvage_epoch)
+            && !lease.fabric.has_bug(SeededBug("keep-cache-and-reset-images"))
+        {
             // A rebuilt tree can have fewer levels.
             self.worker.cache.replace(Cache::new(self.worker.options.cache_bytes));
             self.worker.is_preloaded.set(false);

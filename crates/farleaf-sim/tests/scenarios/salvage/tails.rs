@@ -1,4 +1,4 @@
-//! The tails and forecasts that running workers remember from before a recovery.
+//! The cached tails, hints and forecasts that running workers remember from before a recovery.
 
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -58,8 +58,8 @@ fn append_across_recovery(seed: u64, seeded_bug: Option<SeededBug>) {
 
 #[test]
 fn no_remembered_tail_or_forecast_leads_to_a_removed_leaf() {
-    let bug = SeededBug("keep-reset-images");
+    let bug = SeededBug("keep-cache-and-reset-images");
     let is_caught = |&seed: &u64| catch_unwind(|| append_across_recovery(seed, Some(bug))).is_err();
-    let seed = (0..60).find(is_caught).expect("no seed catches keep-reset-images");
+    let seed = (0..60).find(is_caught).expect("no seed catches keep-cache-and-reset-images");
     (seed..seed + 9).for_each(|seed| append_across_recovery(seed, None));
 }

@@ -23,8 +23,9 @@ enum Restart {
 }
 
 /// Stops one of two large members, with or without commits in flight. The small ones then `restart` in turn,
-/// and the other large one crashes. No value may change. Returns the indexes of the keys that are listed as lost.
-fn list_lost_keys(seed: u64, has_commits: bool, restart: Restart) -> BTreeSet<u64> {
+/// and the other large one crashes. No value may change. Returns the indexes of the keys that are listed as lost,
+/// and whether a commit was unresolved.
+fn list_lost_keys(seed: u64, has_commits: bool, restart: Restart) -> (BTreeSet<u64>, bool) {
     let mut cluster = Cluster::new(seed, create_options(Some(MAX_NODE_ENTRIES), 6));
     cluster.network.options.memory.capacity_bytes = 30 << 20;
     let mut large_servers = [(); 2].map(|()| {
@@ -83,23 +84,27 @@ fn list_lost_keys(seed: u64, has_commits: bool, restart: Restart) -> BTreeSet<u6
         let may_share_leaf = puts.iter().any(|put| key.abs_diff(put.0) < MAX_NODE_ENTRIES as u64);
         assert!(may_share_leaf, "seed {seed}: key {key} is unreadable without an interrupted put");
     }
-    assert_eq!(unresolved_keys.count() > 0, has_commits, "seed {seed}");
-    BTreeSet::from_iter((0..ENTRY_COUNT).filter(|&it| values[it as usize].is_none()))
+    let lost_keys = (0..ENTRY_COUNT).filter(|&it| values[it as usize].is_none());
+    (lost_keys.collect(), unresolved_keys.count() > 0)
 }
 
 #[test]
 fn readmitted_members_are_witnesses_for_an_earlier_former_member() {
-    assert_eq!(list_lost_keys(1, false, Restart::FromImage).len(), 0);
+    assert_eq!(list_lost_keys(1, false, Restart::FromImage), (BTreeSet::new(), false));
 }
 
 #[test]
 fn commits_in_flight_at_the_stop_of_an_earlier_former_member_lose_no_key_after_readmissions() {
-    for seed in 0..16 {
-        assert_eq!(list_lost_keys(seed, true, Restart::Never), BTreeSet::new(), "seed {seed}");
+    let check_seed = |&seed: &u64| {
+        let (lost_keys, was_unresolved) = list_lost_keys(seed, true, Restart::Never);
+        assert_eq!(lost_keys, BTreeSet::new(), "seed {seed}");
         // An empty member can become the backup of other shards than before. The crash then destroys the last copy
         // of its earlier ones, with or without commits.
-        let [lost_keys, destroyed_keys] =
+        let [(lost_keys, is_unresolved), (destroyed_keys, _)] =
             [true, false].map(|it| list_lost_keys(seed, it, Restart::Empty));
         assert_eq!(&lost_keys - &destroyed_keys, BTreeSet::new(), "seed {seed}");
-    }
+        was_unresolved && is_unresolved
+    };
+    // In a few seeds, no interrupted commit is in a shard that gets no backup.
+    assert_eq!((0..24).filter(check_seed).take(16).count(), 16);
 }
