@@ -22,7 +22,7 @@ The overload on [200 machines](cluster-flow-control.md) had a related symptom: 1
 
 The tag is the 20 bits that already told processes apart, and 8 bits for the thread. Two workers with one tag only share their ranges until the next handoff.
 
-Three details were needed. A holder queues a write whose group is being copied, where it used to decline it. A sender keeps the hint of a stalled holder for the first second,
+Four details were needed. A read that takes a free lock does not keep it meanwhile: a reader had taken the largest depot from a holder that was 250 ms late. A holder queues a write whose group is being copied, where it used to decline it. A sender keeps the hint of a stalled holder for the first second,
 since the copy and the rollback take longer than an answer may. And a commit needs no task merely because some other shard is being copied, which lasts 20 s on a large pool.
 
 Simulated with 16 workers, 12 servers, 180 depots, 800,000 operations per second and five times the usual processor time. A server is paused, and evicted after 0.6 s. One seed:
@@ -38,8 +38,27 @@ Simulated with 16 workers, 12 servers, 180 depots, 800,000 operations per second
 The steps of a copy that a writer waits for now skip the pace, and all workers share the background copies instead of one per member. On 200 machines that lowers a copier's part from 65 to 8 MB/s, by
 calculation. Neither was measured alone.
 
+On real processes, with 26 pinned workers, 300 million entries and 68% of the saturated rate. Each cell is one run on a host that lost processor time, most of all in the first one:
+
+| Fault | Slowest operation before, s | After | Backlog gone before, s | After |
+| --- | --- | --- | --- | --- |
+| Kill | 1.7 | 0.5 | 5.5 | 0.7 |
+| Pause | 1.6 | 1.2 | 2.7 | 1.7 |
+
 With 64 workers, 8 servers, a round trip of 8 ms and one depot with 28% of 1.2M operations per second, the old race was won, and kept hints gained nothing. The slowest insert took 1.9 s before and 2.3 s
 with the second variant, and p99 was back within 4 s. That time goes to the backlog of the one holder.
+
+## On 200 machines
+
+One of 24 memory servers fell silent at 12M operations per second and 3 billion entries, on busy hosts. Nearly all hints were restored, and the copies ended after about 19 s.
+**The pool did not recover.** It completed 15M in the seventh second, but the largest depot never caught up. Its writers drifted seconds apart, the bytes of scans doubled, and the slowest links stayed near 100 ms.
+The trace suggests three changes, none of which is built in:
+
+| In the trace | Change |
+| --- | --- |
+| 509 handoffs in the third second. One late holder is enough to keep the balancer on. | Pause it unless an eighth of the ranges lack their holders. |
+| The copies took 1.35 GB/s, about a sixth of all bytes, while the backlog needed the links. | Let a worker with a backlog copy up to three times more slowly. |
+| 500 to 1,400 handoffs per second, from the moment that workers could avoid members again. We infer that holders with a slow home passed ranges on at once. | Let a range leave a slow home only after 1.8 s there. |
 
 ## Handoffs
 

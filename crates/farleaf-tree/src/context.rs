@@ -49,7 +49,7 @@ pub(crate) struct Context {
     pub(crate) is_closing: Cell<bool>,
     /// The first search of this session for a proxy is running, so no write starts.
     pub(crate) awaits_proxy: Cell<bool>,
-    /// Until then, the backlog from before a new epoch inflates the loads of the hot ranges.
+    /// Until then, the holders of a new epoch are joining, or its backlog inflates the loads of the hot ranges.
     pub(crate) resuming_until: Cell<Timestamp>,
     /// The writes that the `Writer` retries once claimed nodes have been returned.
     pub(crate) refused_writes: WorkQueue<RequestId>,

@@ -38,6 +38,7 @@ impl Delegator {
             return;
         }
         let deadline = self.fabric.get_time() + REJOIN_TIMEOUT;
+        self.resuming_until.set(deadline);
         let sessions = loop {
             let sessions = self.session.directory.list_sessions().await;
             if saved_hints.iter().all(|it| sessions.contains_key(&get_worker_tag(it.1))) {

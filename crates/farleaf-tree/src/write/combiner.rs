@@ -266,6 +266,12 @@ impl Combiner {
     /// Keeps the leaf locked after the commit of `operations`, if more are likely to follow.
     #[inline]
     fn cache_if_contended(&self, guard: &mut Guard, operations: &[Operation]) {
+        // A reader would keep a tail from its former holder, which may still be joining.
+        if self.fabric.get_time() < self.resuming_until.get()
+            && !operations.iter().any(Operation::is_write)
+        {
+            return;
+        }
         if operations.len() > 1
             || operations.iter().any(Operation::is_remote)
             || guard.get_state().is_cached(self.fabric.get_time())
