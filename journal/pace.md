@@ -77,3 +77,12 @@ slow network the longer cycle also finds a chunk in most rings, which brought th
 - Senders no longer poll a home of their own, so some links carry only heartbeats. Those saw a stall of 400 ms as one of 136 ms, their
   silence timeout did not grow, and a server that answered ever later cost a worker its session. A late frame now counts the idle time before it.
 - After a pause, a holder unlocked its idle leaves before it had read the requests that would have renewed them. A lock now expires by the time of the last completed poll.
+
+## The frames of 200 workers
+
+200 compute and 24 memory machines sent about 300,000 frames/s, and the model sent 162,000. We looked for frames that serve no purpose, and found another pace: the median worker had 20 ms, and the model 35 ms.
+4,800 links at 20 ms send 240,000 frames/s. On the two links that we checked, the pace explains over 90% of the frames. A longer one would add to the two paced waits of an insert, whose p99 was already above the limit, so it stays.
+
+200 worker processes on one machine with 32 cores and 12 memory servers completed 2.1M to 3.0M operations per second, in three runs with 30 million entries, and were seconds behind. They sent only about 65,000 frames/s.
+An operation took about three times its usual processor time. Smaller copies of that setup had a flat profile, which suggests cold processor caches. **A wrong guess:** the wake-ups of the generators, every 100 µs, are not the main cause.
+The two runs that woke them every 2 ms fell behind too.
