@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::create_put;
 use farleaf_sim::{
-    BenchmarkOptions, Cluster, CommandSummary, NetworkProfile, RequiredEvent, WorkloadRunner,
+    BenchmarkOptions, Cluster, CommandSummary, HostId, NetworkProfile, RequiredEvent,
+    WorkloadRunner,
 };
+
+use crate::support::{create_key, create_options, create_value};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// At this rate the holder of the largest depot is over 80% busy, and the median worker 40%.
@@ -85,4 +89,74 @@ fn twice_the_peak_for_10_s_completes_the_peak_and_drains_at_that_rate() {
     assert!(summary.timeline[..10].iter().all(|it| it.count as f64 >= 0.9 * RATE), "{report}");
     assert!(summary.timeline.len() as f64 <= 20.0 / 0.9, "{report}");
     runner.verify_and_close(&mut cluster).unwrap();
+}
+
+/// Workers that insert the ascending keys of one run.
+struct Run {
+    cluster: Cluster,
+    holder: HostId,
+    senders: Vec<HostId>,
+    key_count: u64,
+}
+
+impl Run {
+    fn start(timeout: Duration) -> Self {
+        let mut options = create_options(None, 32);
+        (options.engine.timeout, options.network.batches_frames) = (timeout, true);
+        let mut cluster = Cluster::new(1, options);
+        let senders = cluster.connect_workers(6);
+        let mut run = Self { cluster, holder: senders[0], senders, key_count: 0 };
+        run.insert_keys(8, SECOND / 10);
+        run.holder = run.cluster.find_busiest_holder();
+        run.senders.retain(|&sender| sender != run.holder);
+        run
+    }
+
+    /// Keeps `pending_count` inserts pending at each sender for `duration`.
+    fn insert_keys(&mut self, pending_count: usize, duration: Duration) {
+        let deadline = self.cluster.network.get_time() + duration;
+        while self.cluster.network.get_time() < deadline {
+            while self.cluster.get_pending_count(None) < pending_count * self.senders.len() {
+                for &sender in &self.senders {
+                    self.key_count += 1;
+                    let (key, value) = (create_key(self.key_count), create_value(self.key_count));
+                    self.cluster.submit(sender, create_put(&key, &value));
+                }
+            }
+            self.cluster.run_for(Duration::from_millis(5));
+        }
+    }
+}
+
+#[test]
+fn only_a_window_of_the_writes_to_a_paused_holder_has_an_unknown_outcome() {
+    /// A window of 32 KiB holds fewer than 1,000 of these writes.
+    const MAX_UNKNOWN_PER_SENDER: u64 = 1200;
+    let mut run = Run::start(SECOND / 5);
+    run.cluster.network.set_host_paused(run.holder, true);
+    run.insert_keys(5000, Duration::from_millis(5));
+    run.cluster.run_for(SECOND / 2);
+    let (counts, sender_count) = (run.cluster.get_counts(), run.senders.len() as u64);
+    assert!((1..=MAX_UNKNOWN_PER_SENDER * sender_count).contains(&counts.unknown), "{counts:?}");
+    assert!(counts.not_applied >= (5000 - MAX_UNKNOWN_PER_SENDER) * sender_count, "{counts:?}");
+    run.cluster.network.set_host_paused(run.holder, false);
+    run.cluster.finish();
+}
+
+#[test]
+fn a_key_that_the_watermark_never_reaches_is_committed_within_half_of_its_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(4);
+    const PENDING_COUNT: usize = 3000;
+    let mut run = Run::start(TIMEOUT);
+    let workers = [&run.senders[..], &[run.holder]].concat();
+    workers.iter().for_each(|&it| run.cluster.network.set_processor_time(it, Some(2500)));
+    run.insert_keys(PENDING_COUNT, SECOND);
+    let worker = run.cluster.connect_worker();
+    let tag = run.cluster.submit(worker, create_put(&create_key(1 << 40), b"far"));
+    run.insert_keys(PENDING_COUNT, TIMEOUT / 6);
+    assert!(run.cluster.is_pending(tag), "the watermark has not delayed the write: {:?} {}", run.cluster.network.get_event_counts(), run.key_count);
+    run.insert_keys(PENDING_COUNT, TIMEOUT / 2 - TIMEOUT / 6);
+    assert!(!run.cluster.is_pending(tag) && run.cluster.wait_for_completion(tag).result.is_ok());
+    workers.iter().for_each(|&it| run.cluster.network.set_processor_time(it, None));
+    run.cluster.finish();
 }
