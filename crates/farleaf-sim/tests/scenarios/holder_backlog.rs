@@ -154,7 +154,7 @@ fn a_key_that_the_watermark_never_reaches_is_committed_within_half_of_its_timeou
     let worker = run.cluster.connect_worker();
     let tag = run.cluster.submit(worker, create_put(&create_key(1 << 40), b"far"));
     run.insert_keys(PENDING_COUNT, TIMEOUT / 6);
-    assert!(run.cluster.is_pending(tag), "the watermark has not delayed the write: {:?} {}", run.cluster.network.get_event_counts(), run.key_count);
+    assert!(run.cluster.is_pending(tag), "the watermark has not delayed the write");
     run.insert_keys(PENDING_COUNT, TIMEOUT / 2 - TIMEOUT / 6);
     assert!(!run.cluster.is_pending(tag) && run.cluster.wait_for_completion(tag).result.is_ok());
     workers.iter().for_each(|&it| run.cluster.network.set_processor_time(it, None));
