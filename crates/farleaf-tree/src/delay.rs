@@ -44,11 +44,11 @@ struct Sample {
 }
 
 impl DelayHistory {
-    /// Adds `delay`, up to `local_time` of whose round trip a reply may have waited for this worker.
-    pub(crate) fn add_sample(&self, delay: Delay, local_time: Duration) {
+    /// Adds `delay`. For `network_time` of a round trip, its reply cannot have waited for this worker.
+    pub(crate) fn add_sample(&self, delay: Delay, network_time: Duration) {
         let mut samples = self.0.get();
         samples.rotate_right(1);
-        samples[0] = Sample { delay, network_time: delay.link.saturating_sub(local_time) };
+        samples[0] = Sample { delay, network_time };
         self.0.set(samples);
     }
 
@@ -98,9 +98,9 @@ mod tests {
     #[test]
     fn one_prompt_sample_ends_a_persistent_delay_but_not_its_peak() {
         let (history, delay) = (DelayHistory::default(), create_delay(100, 80));
-        (0..PAUSE_SAMPLE_COUNT).for_each(|_| history.add_sample(delay, Duration::ZERO));
+        (0..PAUSE_SAMPLE_COUNT).for_each(|_| history.add_sample(delay, delay.link));
         assert_eq!(history.get_persistent(), create_delay(0, 80));
-        (PAUSE_SAMPLE_COUNT..SAMPLE_COUNT).for_each(|_| history.add_sample(delay, Duration::ZERO));
+        (PAUSE_SAMPLE_COUNT..SAMPLE_COUNT).for_each(|_| history.add_sample(delay, delay.link));
         assert_eq!(history.get_persistent(), delay);
         history.add_sample(Delay::default(), Duration::ZERO);
         assert_eq!((history.get_persistent(), history.get_peak()), (Delay::default(), delay));

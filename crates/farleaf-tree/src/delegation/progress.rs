@@ -38,27 +38,30 @@ impl ProgressReporter {
     }
 
     async fn sample_periodically(self: Rc<Self>) {
-        // An idle link has no round trip between its heartbeats, so it keeps the last one.
-        let mut link_delays = vec![Duration::ZERO; self.session.get_member_count()];
+        // An idle link has no round trip between its heartbeats, so it keeps the last one, and the part of
+        // it for which the reply cannot have waited for this worker.
+        let mut link_delays =
+            vec![(Duration::ZERO, Duration::ZERO); self.session.get_member_count()];
         let mut previous_local_time = Duration::ZERO;
         loop {
             let work_time = self.measure_work(self.session.sleep_coarsely(SAMPLE_INTERVAL)).await;
-            let lateness = self.fabric.take_longest_lateness();
+            let pause = self.fabric.take_longest_lateness().saturating_sub(work_time);
+            // A reply waits while its worker is paused or busy, and can follow the sample of that time.
+            let local_time = pause + work_time;
+            let wait_time = local_time + std::mem::replace(&mut previous_local_time, local_time);
             for (member, delay) in link_delays.iter_mut().enumerate() {
                 let link = self.session.get_member_link(member);
                 let age = link.get_oldest_send_time().map(|it| self.fabric.get_time() - it);
-                if let Some(round_trip) = link.take_longest_round_trip() {
-                    // The age of a frame in flight is only a lower bound.
-                    let previous = if Some(round_trip) == age { *delay } else { Duration::ZERO };
-                    *delay = round_trip.max(previous);
+                // The age of a frame in flight is only a lower bound.
+                if let Some(round_trip) = link.take_longest_round_trip()
+                    && (Some(round_trip) != age || round_trip > delay.0)
+                {
+                    *delay = (round_trip, round_trip.saturating_sub(wait_time));
                 }
             }
-            let link = link_delays.iter().copied().max().unwrap_or_default();
-            let pause = lateness.saturating_sub(work_time);
-            // A reply waits while its worker is paused or busy, and can follow the sample of that time.
-            let local_time = pause + work_time;
-            let earlier_time = std::mem::replace(&mut previous_local_time, local_time);
-            self.worker.delays.add_sample(Delay { link, pause }, local_time + earlier_time);
+            let link = link_delays.iter().map(|it| it.0).max().unwrap_or_default();
+            let network_time = link_delays.iter().map(|it| it.1).max().unwrap_or_default();
+            self.worker.delays.add_sample(Delay { link, pause }, network_time);
             if pause > MIN_SLOW_DELAY && self.series.get().is_none() {
                 self.series.set(Some(PauseSeries { duration: pause, ..PauseSeries::default() }));
                 self.spawner.spawn(self.clone().count_steps(pause));
