@@ -282,7 +282,10 @@ impl Allocator {
     async fn refill_stock(self: &Rc<Self>) {
         let target = self.get_stock_target() + self.shortage.get();
         let count = target.min(self.session.get_lock_budget() / 2);
-        let count = count.saturating_sub(self.stock.borrow().len()).max(1);
+        // An allocation above that limit still gets a whole claim in each refill.
+        let stock_count = self.stock.borrow().len();
+        let min_count = self.shortage.get().saturating_sub(stock_count).clamp(1, MAX_CLAIM_NODES);
+        let count = count.saturating_sub(stock_count).max(min_count);
         let claim = async |start: usize| {
             let commit_count = self.scarcity.commit_count.get();
             match self.claim_nodes((count - start).min(MAX_CLAIM_NODES), RESERVED_NODES).await {

@@ -4,10 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_pool::layout::NodeId;
+use farleaf_pool::{Allocator, Priority};
 use farleaf_sim::requests::{ALL_KEYS, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load, RequiredEvent};
 use farleaf_tree::{Condition, Request, Write};
 
+use crate::raw_peer::RawPeer;
 use crate::support::{
     create_key, create_options, execute_all, get_value, load_entries, visit_lock_words,
 };
@@ -191,4 +193,26 @@ fn the_intents_of_an_ended_lease_are_repaired_concurrently() {
     let round_trips = (cluster.network.get_time() - start).as_millis() / 5;
     assert!(round_trips <= 200, "the recovery took {round_trips} round trips");
     cluster.finish();
+}
+
+/// The split of a tail with a long backlog needs that many, and all other splits of its worker wait behind it.
+#[test]
+fn an_allocation_above_the_limit_of_the_stock_takes_few_round_trips() {
+    const EXCESS_COUNT: u32 = 300;
+    const ROUND_TRIP: Duration = Duration::from_millis(2);
+    let mut options = create_options(None, 64);
+    options.network.round_trip = ROUND_TRIP;
+    let mut cluster = Cluster::new(1, options);
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let duration = cluster.run_task(async |fabric| {
+        RawPeer::run_program(fabric, addresses, async |RawPeer { session, .. }| {
+            let count = session.get_lock_budget() / 2 + EXCESS_COUNT as usize;
+            let (allocator, started_at) =
+                (Allocator::start(session.clone(), false), session.fabric.get_time());
+            assert_eq!(allocator.allocate(count, Priority::Growth).await.unwrap().len(), count);
+            session.fabric.get_time() - started_at
+        })
+        .await
+    });
+    assert!(duration < ROUND_TRIP * EXCESS_COUNT / 2, "the allocation took {duration:?}");
 }
