@@ -12,7 +12,7 @@ Commit `c217605`, without LTO and without the redo log, ran once on 3 billion en
 A memory server was killed in second 25 of the second step. Seconds count from the start of a step. The hosts were busy: the traffic model completed 95% of 14.3M at a p99 above 1 s.
 
 No judged answer was wrong, and a scan of all 3.60 billion entries with `--after` passed. **The pool kept the rate of 15M but not the latency, and it did not recover from the kill.**
-The figures below come from the traces. The causes are inferences from the code, and none has been reproduced yet.
+The figures below come from the traces. The causes are inferences from the code, and only that of the stalled split has been reproduced.
 
 | The step at 15M | |
 | --- | --- |
@@ -70,6 +70,8 @@ Once the other work had ended it was 4% busy, and the pool completed nothing whi
 Meanwhile its allocator moved 50 KB per second in the loaded pool and 180 KB in the idle one, and its traffic was spread over all servers but the avoided one. The cancellation took 12.8 MB of allocation traffic.
 That fits `refill_stock`, which fills the stock up to half of the lock budget, and beyond that claims **one node per refill**. A split by a plan can need more nodes than that after a stall. It then holds all node permits, so every other split of its worker waits too.
 
+In the simulator, an allocation of 300 nodes above that limit took 1,500 round trips. Each refill now claims up to 48, and it takes under 150. No cluster has run with that fix.
+
 The step at 22M began about 56 s late with that backlog, and completed about 7M per second. It says nothing about the recovery from an overload.
 
 ## Wrong guesses
@@ -82,7 +84,7 @@ The step at 22M began about 56 s late with that backlog, and completed about 7M 
 
 | Step | Code | A scenario that should reproduce it |
 | --- | --- | --- |
-| 1. Claim a large shortage in batches, bound the leaves of one split, and cancel a split while it waits for nodes. | `refill_stock`, `list_fences`, `place_parts` | One worker allocates half of its lock budget plus 200 nodes. Count the round trips. Then let the keys of a planned tail jump by a second, beside a second tail of the same holder. |
+| 1. Bound the leaves of one split, and cancel a split while it waits for nodes. | `list_fences`, `place_parts` | Let the keys of a planned tail jump by a second, beside a second tail of the same holder. |
 | 2. Keep a worker with a cold backlog from alternating between a proxy and its own locks, and let retries use block writes. | `delegation/proxy.rs`, `start_rerouted` | Of 8 workers, one has a tenth of the bandwidth and 20 ms of delay, and starts 10 s late. It should drain as fast as it does without a proxy. |
 | 3. Divide the rate of a step by its duration, and report the time to drain separately. | The report of `farleaf-bench` | Merge two records, of which one ends 100 s late. |
 | 4. Give the largest depot headroom: stripe it, or give its holder less other work. | `delegation/handoff.rs` | With 32 workers and 8 depots, slow one holder by 20% for the whole run. Compare with that holder having no requests of its own. |

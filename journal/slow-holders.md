@@ -50,3 +50,9 @@ Change 2 was not measured alone.
 
 - A slow worker sends all writes without a hint to its proxy, also those to leaves that nobody else needs. A distant fleet that shares a leaf with one near worker can overload that one.
 - The owner of a tail is still not recorded in the pool, so a new epoch needs the waits of `maintenance/reclaim.rs`. The state of a write is still a retry count and flags.
+
+## A pause that came back as network delay
+
+A busy holder was revoked 0.5 s after one pause of 400 ms, because it reported 288 ms of delay on a fast link. An idle link keeps its last round trip, and the time that the reply had waited for
+the worker was subtracted anew in each sample. Two samples later the pause was no longer part of that time. Each link now keeps the difference from the sample that measured it.
+`a_busy_holder_keeps_its_lease_and_its_leaves` failed without that.
