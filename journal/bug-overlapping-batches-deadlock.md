@@ -1,4 +1,4 @@
-# Overlapping batches deadlock and time out
+# Open: overlapping batches deadlock and time out
 
 This is open. It costs time, and no wrong answer was seen.
 
