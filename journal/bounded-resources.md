@@ -2,7 +2,7 @@
 
 Four hangs had one form: a fixed resource ran out, and returning it needed that resource. So we listed each one, with what returns it and what happens when it runs out. A model-run review then compared each bound with the code.
 
-A session ends in two ways only. It closes after it has returned everything, or it drops its connections and is [recovered](../docs/architecture.md#recovery-of-a-compute-server) like a crashed process.
+A session ends in two ways only. It closes after it has returned everything, or it drops its connections and is [recovered](../docs/design/commits.md#recovery-of-a-lease) like a crashed process.
 That recovery releases its scratch slots, and so all that is in them.
 
 ## Of a lease
@@ -54,7 +54,7 @@ Without their bounds, the tests see 50 unanswered inserts instead of at most 32,
 | New servers in one recovery | 32, and what fits into a proposal | With the recovery | The others are readmitted later. | None at that size |
 | Generations of a node | 2^26 - 1 | They wrap around. | A pointer that is exactly that old is valid again. | None at that size |
 
-[The RESP server's limits](../docs/resp.md#limits) are in its manual.
+[The RESP server's limits](../docs/reference/limits.md#resp-server) are in its manual.
 
 ## At 1,600 workers and 12 × 64 GiB
 

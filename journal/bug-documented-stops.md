@@ -1,6 +1,6 @@
 # The documented stops of a pool
 
-**Found by** a review of "Limits" in [the manual](../docs/membership.md#limits). None of them loses data or gives a wrong answer, and none was changed.
+**Found by** a review of "Limits" in [the manual](../docs/operations/runbooks.md). None of them loses data or gives a wrong answer, and none was changed.
 
 | Stop | Is it necessary? | Test in `membership/` |
 | --- | --- | --- |

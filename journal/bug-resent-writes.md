@@ -16,4 +16,4 @@ resends it. In the other, that client dies, and a second one sends the same comm
 send no identifier of a request or of themselves. The first needs `OK`, and the second null. Remembering unanswered commands in the pool would only exchange the two errors, and
 give one lock to two clients.
 
-**Test.** The expected failure `a_write_that_is_resent_after_its_reply_was_lost_runs_once`. `docs/resp.md` has the settings that turn resending off.
+**Test.** The expected failure `a_write_that_is_resent_after_its_reply_was_lost_runs_once`. `docs/guide/redis.md` has the settings that turn resending off.

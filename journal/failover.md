@@ -84,7 +84,7 @@ compute server has failed too, since idle workers must then vote.
 ## At peak load
 
 At 4.5M ops/s on 32 cores, the longest read after a kill took 816 ms. `farleaf bench --fault` made that one command, and
-[defines](../docs/workloads.md#faults) the times below.
+[defines](../docs/tools/bench.md#faults) the times below.
 
 **The first guess was wrong: detection and consensus do not wait behind the requests.** On 8 cores near saturation every
 worker had joined the next epoch 15 to 45 ms after a kill, and up to 133 ms when it was overloaded. On 32 cores the median worker

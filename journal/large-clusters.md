@@ -196,7 +196,7 @@ passed, with 3.22 billion entries in 42 s and 69.4 bytes per entry. It required 
 
 ### Evictions that no fault caused
 
-The three pools [evicted a slow member](../docs/membership.md) at least seven times, on five different machines. Three evictions were in bulk loads and one in a preload.
+The three pools [evicted a slow member](../docs/design/membership.md) at least seven times, on five different machines. Three evictions were in bulk loads and one in a preload.
 One machine was evicted three times, since it is prompt while it has no load. The probe met its latency on all of them.
 
 - With 23 members the pool has no room to re-replicate another. A readmitted member held only backups.

@@ -2,12 +2,12 @@
 
 This was the benchmarks page of 0.4.1, before the write path and the node format were rebuilt. "Now" means that code.
 
-The main job is the [parcel mix](../docs/workloads.md): 60% lookups, 30% inserts at the newest timestamps and
+The main job is the [parcel mix](../workloads/README.md): 60% lookups, 30% inserts at the newest timestamps and
 10% scans, from many compute servers on one index. The main figure is operations per second while p99
 of every operation type stays within 10 ms, measured from the time that each operation was due.
 
 **On one 32-core machine Farleaf runs 7 million ops/s at p99 9.7 ms, and 8 million at 9.1 ms with the
-[profile-guided build](../docs/operations.md#a-faster-build). The target is 15 million.** Each stayed within the limit in two of three runs.
+[profile-guided build](../docs/operations/deployment.md#a-faster-build). The target is 15 million.** Each stayed within the limit in two of three runs.
 One scan operation is a page of up to 50 entries.
 
 Every server is a separate process, and they talk over TCP. The pool keeps two copies, each memory
@@ -287,9 +287,9 @@ One run on 15 cores had 257 million operations (143,000 per second), 366 faults 
 4.1 times the pool's capacity through it, with at most 37 MiB in use.
 
 Times are the median and the maximum in ms of 26 or 27 faults, at the compute servers that the fault did not hit.
-[Commands](../docs/commands.md#chaos) defines the measures. In `successive-losses` the pool has no room for the second loss, so
+[Commands](../docs/tools/chaos.md) defines the measures. In `successive-losses` the pool has no room for the second loss, so
 writes wait until a server returns after about 3 s. 403,000 attempts failed with `PoolFull`, which such a pool
-[reports](../docs/membership.md) for writes that would also change a shard without a backup.
+[reports](../docs/design/membership.md) for writes that would also change a shard without a backup.
 
 | Fault | Locks free | Reads resume | Tail inserts resume | 80% of the rate | Longest write | Unknown outcomes |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -313,7 +313,7 @@ writes wait until a server returns after about 3 s. 403,000 attempts failed with
 ### Faults under the parcel mix
 
 7M ops/s is the peak of this machine, where p99 before the fault was between 6 and 14 ms, and 74 ms in the first run.
-[Workloads](../docs/workloads.md#faults) defines the measures.
+[Workloads](../docs/tools/bench.md#faults) defines the measures.
 
 ```sh
 B="farleaf bench --entries 100M --memory-servers 12 --memory-threads 2 --compute-servers 24 --pin --ramp --rate 7M --check"
@@ -352,7 +352,7 @@ host, where p99 before the fault was between 9 and 61 ms.
 
 The machines are virtual and share their hosts. Their traffic passes through tunnels, their idle round
 trip is about 3 ms, and their speed varies by up to 2 times. A memory machine has 8 cores and 32 GiB, and a
-compute machine runs one generator. [Workloads](../docs/workloads.md#across-machines) has the commands. Each figure is from one run of 60 s.
+compute machine runs one generator. [Workloads](../docs/tools/bench.md#across-machines) has the commands. Each figure is from one run of 60 s.
 
 **All three targets are missed, no rate met the latency limit, and version 0.4.1 had failed operations in every run.** Commit `f816d3d`, shortly before
 0.4.0, did better on another day. The later machines were probably slower: the [latencies of both commits](large-clusters.md#version-041) overlapped on one

@@ -48,7 +48,7 @@ The goal was relief that keeps two current copies throughout, so that a wrong ve
 | Keep sessions across a planned change | Not built. Stopping only the moving shards has [failed before](moves.md#options). |
 | **Each worker avoids it by itself** (chosen) | No consensus, no copy and no new session. Scattered writes to its shards stay slow. |
 
-[Membership](../docs/membership.md#a-slow-memory-server) has the rules. The clean word costs one write of 8 bytes per lock that writes, and a read
+[Membership](../docs/design/flow-control.md#a-slow-memory-server) has the rules. The clean word costs one write of 8 bytes per lock that writes, and a read
 of a backup two more reads of 8 bytes. A third of the random seeds avoid random members all the time, to show that no verdict breaks a promise.
 
 Simulated with 200 workers, 8 servers and 240,000 ops/s, in `large_fleet.rs`. The p99 is that of inserts, from 10 s after the fault on:

@@ -4,7 +4,7 @@
 
 ## One mechanism for both kinds of pool
 
-A member without a zone is a failure domain of its own. Placement, votes and evictions work on domains only, so there is no second code path. [Membership](../docs/membership.md#zones) has the four rules of an eviction.
+A member without a zone is a failure domain of its own. Placement, votes and evictions work on domains only, so there is no second code path. [Membership](../docs/design/membership.md#zones) has the four rules of an eviction.
 The least obvious is that the evicted members are in one domain. Checking only that every shard keeps a copy is not enough: a shard moves from (P, B) to (P, T), P and B are evicted together before either has reached the new
 epoch, and B confirms the stale reads of P. `scenarios/zones.rs` gets such reads with the bug `evict-any-minority`.
 

@@ -1,5 +1,5 @@
 # Every compute server reports the state of the whole pool, so those rules aggregate by job.
-# docs/operations.md has the action for each alert.
+# docs/operations/monitoring.md has the action for each alert.
 groups:
   - name: farleaf
     rules:

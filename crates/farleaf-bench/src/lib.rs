@@ -6,7 +6,7 @@
 //!
 //! A *generator* is one thread that owns a connection, and runs its share of a workload as an open
 //! loop. Every key, value and write time is a function of the workload, so generators check each
-//! answer without sharing state. docs/workloads.md defines the workloads and the checks.
+//! answer without sharing state. workloads/README.md defines the workloads and the checks.
 
 mod arguments;
 pub mod chart;

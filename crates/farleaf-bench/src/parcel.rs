@@ -1,4 +1,4 @@
-//! The parcel workloads of docs/workloads.md: timestamped entries in depots.
+//! The parcel workloads of workloads/README.md: timestamped entries in depots.
 
 mod batch;
 mod check;

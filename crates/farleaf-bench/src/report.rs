@@ -1,4 +1,4 @@
-//! The result of a benchmark, as JSON and as text. docs/workloads.md defines each field.
+//! The result of a benchmark, as JSON and as text. docs/tools/bench.md defines each field.
 
 mod eviction;
 mod fault;

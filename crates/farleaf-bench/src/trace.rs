@@ -33,7 +33,7 @@ impl Sample {
     }
 }
 
-/// A figure of one generator in one second. docs/workloads.md defines each.
+/// A figure of one generator in one second. docs/tools/bench.md defines each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Figure {

@@ -167,7 +167,7 @@ impl KindSummary {
     }
 }
 
-/// The result of a run. docs/commands.md describes its JSON fields.
+/// The result of a run. docs/tools/chaos.md describes its JSON fields.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     seed: u64,

@@ -140,7 +140,7 @@ mod tests {
         (0..length).map(|index| (index * 7 + 1) as u8).collect()
     }
 
-    /// The expected values are from a separate implementation of docs/formats.md.
+    /// The expected values are from a separate implementation of docs/reference/formats.md.
     #[test]
     fn the_hashes_of_nh_are_those_of_the_format() {
         let key = create_key(ChecksumAlgorithm::Nh);

@@ -3,7 +3,7 @@
 //! A [`Configuration`] holds for one epoch. A worker obtains a [`Lease`] on all of its members from
 //! a [`Joiner`], and runs a [`Supervisor`] for as long as it uses that lease. There is no
 //! coordinator: the workers detect failures, choose each next configuration by Paxos over words in
-//! the members' metadata regions, and copy shards. docs/membership.md gives the protocol.
+//! the members' metadata regions, and copy shards. docs/design/membership.md gives the protocol.
 
 mod acceptor;
 mod admin;

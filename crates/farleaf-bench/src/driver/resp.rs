@@ -15,7 +15,7 @@ use farleaf::{
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
 use crate::plan::Plan;
 
-/// A connection runs at most this many single-key commands, and this many scans, at a time (docs/resp.md).
+/// A connection runs at most this many single-key commands, and this many scans, at a time (docs/reference/limits.md).
 const COMMANDS_PER_CONNECTION: usize = 4096;
 const SCANS_PER_CONNECTION: usize = 128;
 /// About as many batches of reads are in flight as fit in their latency. Writes take twice as long.

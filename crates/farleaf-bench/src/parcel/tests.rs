@@ -1,4 +1,4 @@
-//! The generator against a literal transcription of the formulas in docs/workloads.md.
+//! The generator against a literal transcription of the formulas in workloads/README.md.
 
 use std::collections::BTreeMap;
 

@@ -13,7 +13,7 @@ const NORMAL_P99_FACTOR: f64 = 1.5;
 /// The p99 is back when it is normal in this many consecutive seconds.
 const NORMAL_SECONDS: usize = 3;
 
-/// The first eviction of a step. docs/workloads.md defines each field.
+/// The first eviction of a step. docs/tools/bench.md defines each field.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) struct EvictionReport {
     second: usize,

@@ -25,7 +25,7 @@ pub(crate) struct Injection {
     pub(crate) rebalanced_at: Option<Duration>,
 }
 
-/// The effect of one fault, up to the next. docs/workloads.md defines each field.
+/// The effect of one fault, up to the next. docs/tools/bench.md defines each field.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct FaultReport {
     pub(super) kind: FaultKind,

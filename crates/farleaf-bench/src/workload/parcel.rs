@@ -1,4 +1,4 @@
-//! The keys of a parcel workload. docs/workloads.md defines each of them.
+//! The keys of a parcel workload. workloads/README.md defines each of them.
 
 use anyhow::{Result, ensure};
 use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES};

@@ -1,4 +1,4 @@
-//! The keys of a YCSB workload. docs/workloads.md defines each of them.
+//! The keys of a YCSB workload. workloads/README.md defines each of them.
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;

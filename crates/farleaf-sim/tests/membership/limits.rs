@@ -1,4 +1,4 @@
-//! The stops of "Limits" in docs/membership.md. Each ends when its cause does, and loses nothing.
+//! The stops of docs/operations/runbooks.md. Each ends when its cause does, and loses nothing.
 
 use std::time::Duration;
 

@@ -185,7 +185,7 @@ fn a_delayed_write_does_not_follow_a_later_delete_of_its_absent_key() {
     assert_eq!(run_after_failed_write(None, create_delete(DELAYED_KEY)), None);
 }
 
-/// The retry steps in docs/guarantees.md rely on this.
+/// The retry steps in docs/guide/errors.md rely on this.
 #[test]
 fn a_swap_that_changes_nothing_stops_a_delayed_write_and_a_failed_condition_does_not() {
     for (condition, expected) in

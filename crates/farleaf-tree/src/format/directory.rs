@@ -1,7 +1,7 @@
 //! The directory of a node: the fences between its blocks, for keys that interpolation does not locate.
 //!
 //! It is a hint, which follows the child in the parent and in the cache. Its fences are *front-coded*: each
-//! has the length that it shares with the previous one, and its other bytes. docs/formats.md has the encoding.
+//! has the length that it shares with the previous one, and its other bytes. docs/reference/formats.md has the encoding.
 
 use super::geometry::SlotGeometry;
 use super::image::{Image, Layout};

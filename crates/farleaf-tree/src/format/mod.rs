@@ -1,4 +1,4 @@
-//! The bytes of nodes. Nothing here does I/O. docs/formats.md has the stored layout.
+//! The bytes of nodes. Nothing here does I/O. docs/reference/formats.md has the stored layout.
 //!
 //! | Module | Job |
 //! | --- | --- |

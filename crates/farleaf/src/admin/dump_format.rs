@@ -1,4 +1,4 @@
-//! The dump file format. `docs/formats.md` specifies it.
+//! The dump file format. `docs/reference/formats.md` specifies it.
 //!
 //! A file is a header, data blocks and an end block. The checksum of each block includes the
 //! previous checksum, so blocks cannot be dropped, repeated or reordered unnoticed.
