@@ -106,7 +106,6 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Overlapping batches deadlock and time out](bug-overlapping-batches-deadlock.md)
 - [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
 - [A long DELRANGE of a connected client stops if much input is behind it](bug-range-delete-stops-behind-unread-input.md)
-- [A rolling restart that ignores `/ready` fails writes](bug-rolling-restart-without-readiness.md)
 - [Slow workers can hold all copy locks of a re-replication](bug-slow-copiers-hold-all-slots.md)
 - [A slow worker cannot change a hot key visibly](bug-slow-worker-on-hot-key.md)
 - [During a re-replication, lock words can name an ended lease for more than 2 s](bug-stale-locks-await-copies.md)
@@ -241,6 +240,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [`restore` loaded a file that it had not verified](bug-restore-of-unverified-file.md)
 - [A pool without a reserve gave up the copies on a returning server](bug-returning-server-reset.md)
 - [The rollback of a crashed worker delayed unrelated writes during a re-replication](bug-rollback-copies-delay-writes.md)
+- [A rolling restart fails writes](bug-rolling-restart-without-readiness.md)
 - [A scan behind rolling deletes never ends](bug-scan-behind-rolling-deletes.md)
 - [With a small `with_max_pending`, a lone scan failed as overloaded](bug-scan-exceeds-pending-limit.md)
 - [The pages of a scan stayed small after large values](bug-scan-pages-stay-small.md)

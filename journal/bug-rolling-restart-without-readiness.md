@@ -1,4 +1,4 @@
-# Open: a rolling restart that ignores `/ready` fails writes
+# Bug: a rolling restart fails writes
 
 **Found by** `chaos` ([restarts](restarts.md)). Nothing is lost, and no answer is wrong.
 
@@ -7,14 +7,18 @@
 **Cause.** The first server was evicted while it was down, so its replicas are out of date. When the second one stops, the first has not
 caught up. In a pool of three, one current server is left.
 
-**Why it is not fixed.** A write is acknowledged only when two servers have it. If the pool writes while the first server is down, that
-server needs time to catch up, and a restart that waits for nothing leaves none: a shorter readmission delay only narrows the window.
-If the pool instead waits for a server that stops gracefully, writes stall for every restart, even one that waits for `/ready`.
+A restart that did wait for `/ready` still caused unknown outcomes, because a stop was a crash to the pool.
+
+**Fix.** A server that gets `SIGTERM` sets a bit in the lease table version of every reply. Each session then drains, as before a planned change, and calls `AcceptStop`. The server exits when all
+sessions have done so, and the usual eviction finds no write in flight. A server that is not ready first waits up to 5 s for that, which is the time for the previous server to return.
 
 | Design | Result |
 | --- | --- |
 | Readmit at once while only two members are left | Built, and removed. The delay has passed by the time a server returns, so the test did not change. |
-| A server delays its stop until the pool is ready | Not built. The wait uses up the grace period of the save, so a stall would become a loss. |
+| A server delays its stop until the pool is ready | Rejected while a stop had to save the memory within its grace period. With the redo log, a kill during the wait loses nothing. |
+| A planned eviction before the exit | Not built. It needs a second way to evict, and fails whenever an eviction is refused, as when the whole pool stops. |
 | The returned server helps the last member to evict the second one | Not built. It needs acceptors that are no members, and writes would still wait for the copy of every shard. |
 
-**Tests.** `membership/rolling_restart.rs` has the expected failure. The same restart fails no write if it waits for readiness, or for 1 s, which is enough for the copies of that small pool.
+A compute server needed no change. It answers the requests that it has read, and their senders repeat the others.
+
+**Tests.** `membership/rolling_restart.rs` restarts every memory server and worker under inserts, increments and batches, and has the restart that ignores readiness.

@@ -77,6 +77,9 @@ pub enum Call {
     Retain,
     /// Answers [`Answer::LogPositions`].
     ListLogPositions,
+    /// Tells a server that has [announced its stop](crate::wire::STOP_BIT) not to wait for the connection's
+    /// lease. Answers [`Answer::Done`].
+    AcceptStop,
 }
 
 /// The reply to a [`Call`].

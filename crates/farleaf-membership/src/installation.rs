@@ -1,8 +1,4 @@
-//! The installation of an accepted planned change.
-//!
-//! A new epoch ends every lease, and a write in flight would have an unknown outcome. So each worker
-//! first finishes its own writes and reports that it is *drained*. It keeps its session, and with it
-//! its reads and the writes that others delegate to it, until the proposer raises the epochs.
+//! The installation of an accepted planned change, once every worker is [drained](crate::drain).
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -12,32 +8,19 @@ use futures::future::{Either, select};
 
 use super::configuration::Configuration;
 use super::contact::sleep_randomly;
+use super::drain::get_drain_timeout;
 use super::error::JoinError;
 use super::joiner::Joiner;
 use super::lease::{OpenLink, PartialLease};
 use super::report::{Report, Reporter, read_reports};
 
-/// The proposer waits at most this long for the other workers to drain.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// Replaces [`DRAIN_TIMEOUT`] while a shard has no backup, since its writes cannot finish.
-const DEGRADED_DRAIN_TIMEOUT: Duration = Duration::from_millis(50);
-/// After that timeout, the other workers take over from the proposer one by one, at intervals of this
+/// After the timeout of the drain, the other workers take over from the proposer one by one, at intervals of this
 /// time and [`TAKEOVER_ROUND_TRIPS`].
 const TAKEOVER_INTERVAL: Duration = Duration::from_millis(50);
 const TAKEOVER_ROUND_TRIPS: u32 = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 impl PartialLease {
-    /// Reports that this worker has no write in flight, and starts none.
-    pub(super) fn report_drained(&self) {
-        Report::Drained.post(self.id, self.get_drain_witness());
-    }
-
-    /// Returns the member that collects these reports, and those of backlogs.
-    pub(super) fn get_drain_witness(&self) -> &OpenLink {
-        self.members.last().and_then(Option::as_ref).expect("a session has every member")
-    }
-
     /// Raises the epochs once the workers have drained, which ends the lease.
     /// `stored` is the next configuration, if this worker has stored it as the proposer.
     pub(super) async fn install_accepted_change(
@@ -53,17 +36,6 @@ impl PartialLease {
         self.raise_epochs(&next).await
     }
 
-    fn get_drain_timeout(&self) -> Duration {
-        if self.configuration.has_moves() {
-            // No write starts in such an epoch.
-            Duration::ZERO
-        } else if self.configuration.shards.iter().all(|shard| shard.has_backup()) {
-            DRAIN_TIMEOUT
-        } else {
-            DEGRADED_DRAIN_TIMEOUT
-        }
-    }
-
     async fn wait_for_drain(&self) -> Result<(), JoinError> {
         let is_drained =
             |it: &Reporter| it.has_posted(Report::Drained) || it.has_posted(Report::Abstention);
@@ -73,7 +45,7 @@ impl PartialLease {
             }
             Ok(())
         };
-        let timeout = self.get_drain_timeout();
+        let timeout = get_drain_timeout(&self.configuration);
         self.fabric.run_with_timeout(timeout, poll_reports).await.unwrap_or_else(|| {
             if !timeout.is_zero() {
                 self.fabric.count_event("planned_change_forced");
@@ -93,7 +65,7 @@ impl PartialLease {
             let rank = read_reports(link).await?.iter().filter(is_before).count() as u32;
             match rank {
                 0 => self.wait_for_drain().await?,
-                _ => fabric.sleep(self.get_drain_timeout() + interval * rank).await,
+                _ => fabric.sleep(get_drain_timeout(&self.configuration) + interval * rank).await,
             }
             loop {
                 self.fabric.count_event("interrupted_change_resumed");

@@ -16,6 +16,7 @@ mod configuration;
 mod consensus;
 mod contact;
 mod copy;
+mod drain;
 mod error;
 mod eviction;
 mod format;

@@ -122,14 +122,14 @@ impl Supervisor {
         self.upkeep.report_backlog(has_backlog);
     }
 
-    /// Lets a planned change end the lease. The caller has no write in flight, and starts none.
+    /// Lets a planned change or the stop of a member end the lease. The caller has no write in flight, and starts none.
     pub fn report_drained(&self) {
-        self.upkeep.report_drained();
+        self.upkeep.drain.report_drained();
     }
 
-    /// Waits until a next configuration is accepted. The caller then has about 1 s to finish its
-    /// writes and call [`Supervisor::report_drained`].
+    /// Waits until a next configuration is accepted, or a member announces its stop. The caller then has
+    /// about 1 s to finish its writes and call [`Supervisor::report_drained`].
     pub async fn wait_for_planned_change(&self) {
-        self.upkeep.wait_for_accepted_change().await;
+        self.upkeep.drain.wait_for_request().await;
     }
 }

@@ -1,6 +1,6 @@
 //! The membership work of one lease: heartbeats, transfers and planned changes.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Notify, SeededBug};
 use futures::FutureExt;
-use futures::future::{Either, join_all, select, try_join4};
+use futures::future::{Either, join_all, select, try_join4, try_join5};
 
 use super::acceptor::AcceptorState;
 use super::admission::{check_usable_link, prepare_readmission};
@@ -17,6 +17,7 @@ use super::avoidance::Avoidance;
 use super::change::{Change, Room};
 use super::configuration::{Configuration, EvictedServer, Transfer};
 use super::contact::{count_live_leases, sleep_randomly};
+use super::drain::{Drain, has_announced_stop};
 use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
@@ -64,8 +65,7 @@ pub(super) struct Upkeep {
     /// The planned change that this worker wants to propose.
     proposal: RefCell<Option<Change>>,
     proposal_added: Notify,
-    is_change_pending: Cell<bool>,
-    change_noticed: Notify,
+    pub(super) drain: Drain,
 }
 
 impl Upkeep {
@@ -73,13 +73,12 @@ impl Upkeep {
         Self {
             transfers: Transfers::new(lease.clone()),
             avoidance: Rc::new(Avoidance::new(lease.clone())),
-            is_change_pending: Cell::new(lease.is_changing),
+            drain: Drain::new(lease.clone()),
             has_moves: lease.configuration.has_moves(),
             lease,
             is_session: false,
             proposal: RefCell::default(),
             proposal_added: Notify::default(),
-            change_noticed: Notify::default(),
         }
     }
 
@@ -90,8 +89,9 @@ impl Upkeep {
     /// Works until the lease must end, and leaves the reason with `joiner`.
     pub(super) async fn run(&self, joiner: &Joiner) -> SessionEnd {
         let work = async {
-            let upkeep = try_join4(
+            let upkeep = try_join5(
                 self.transfers.run_urgent_copies(),
+                self.drain.accept_stops().map(Ok),
                 self.maintain_pool(joiner),
                 self.report_readiness(),
                 watch_for_slow_members(&self.lease, &joiner.verdicts, &self.avoidance, || {
@@ -107,8 +107,13 @@ impl Upkeep {
                 std::future::pending::<()>().await;
             }
         };
+        let is_failure = |end: &SessionEnd| match end.get_suspect() {
+            Some(address) => (self.lease.find_link(address))
+                .is_none_or(|member| !has_announced_stop(&self.lease.links[member])),
+            None => self.is_steady(),
+        };
         let end = match select(pin!(monitor_members(&self.lease, joiner)), pin!(work)).await {
-            Either::Left((end, _)) if end.get_suspect().is_some() || self.is_steady() => end,
+            Either::Left((end, _)) if is_failure(&end) => end,
             _ => SessionEnd::Reconfiguration,
         };
         if let SessionEnd::Silent { address, .. } = &end
@@ -123,19 +128,15 @@ impl Upkeep {
 
     /// Works until the lease ends, and then gives it up. It must be provisional.
     pub(super) async fn run_and_close(&self, joiner: &Joiner) {
-        self.report_drained();
+        self.drain.report_drained();
         self.run(joiner).await;
         self.lease.links.iter().for_each(|link| link.close());
     }
 
-    /// Returns whether the epoch has no batch of moves, and no accepted change.
+    /// Returns whether the epoch has no batch of moves, and no drain is requested.
     #[inline]
     pub(super) fn is_steady(&self) -> bool {
-        !self.is_change_pending.get() && !self.has_moves
-    }
-
-    pub(super) fn report_drained(&self) {
-        self.lease.to_partial().report_drained();
+        !self.drain.is_requested() && !self.has_moves
     }
 
     pub(super) fn expects_planned_change(&self) -> bool {
@@ -149,10 +150,6 @@ impl Upkeep {
             let report = if has_backlog { Report::Backlog } else { Report::None };
             report.post(self.lease.id, self.lease.to_partial().get_drain_witness());
         }
-    }
-
-    pub(super) async fn wait_for_accepted_change(&self) {
-        self.change_noticed.wait_until(|| self.is_change_pending.get()).await;
     }
 
     pub(super) async fn wait_for_transfers(&self) {
@@ -201,8 +198,7 @@ impl Upkeep {
                 break Some(next);
             }
         };
-        self.is_change_pending.set(true);
-        self.change_noticed.notify_all();
+        self.drain.request_drain();
         self.lease.to_partial().install_accepted_change(joiner, stored).await
     }
 
@@ -261,7 +257,7 @@ impl Upkeep {
             self.propose_unless_proposing(match starts_moves {
                 true => {
                     // The probes of every worker would delay the drain.
-                    let change = pin!(self.wait_for_accepted_change());
+                    let change = pin!(self.drain.wait_for_request());
                     match select(change, pin!(choose_move_count(&self.lease))).await {
                         Either::Left(_) => return Ok(()),
                         Either::Right((count, _)) => Change::StartMoves { move_count: count? },

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use farleaf_memory::PlannedStop;
 use farleaf_tree::{Completion, Error, Request};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
-use crate::network::HostId;
+use crate::network::{HostId, ServerId};
 use crate::workload::{KeyOrder, Workload, WorkloadShape};
 
 /// Submits requests as long as it has a budget, to random workers that have room.
@@ -103,6 +104,15 @@ impl Load {
     /// Runs `cluster` under this load for `duration`.
     pub fn run_for(&mut self, cluster: &mut Cluster, duration: Duration) {
         let _ = self.run_until(cluster, duration, |_| false);
+    }
+
+    /// Runs `cluster` under this load for as long as `server` serves after a `SIGTERM`. The caller then stops it.
+    pub fn run_planned_stop(&mut self, cluster: &mut Cluster, server: ServerId) {
+        let Some(memory) = cluster.network.get_memory(server).cloned() else { return };
+        let mut stop = PlannedStop::new(cluster.network.get_time());
+        while !stop.poll_completion(&memory, cluster.network.get_time()) {
+            self.run_for(cluster, Duration::from_millis(1));
+        }
     }
 
     /// Submits `request_count` requests, and waits until no request is pending.

@@ -171,6 +171,11 @@ impl Run {
                 }
                 _ => Fault::generate(class, &self.cluster, &mut self.random),
             };
+            if let Fault::StopServer(server) = fault
+                && self.random.bool()
+            {
+                self.load.run_planned_stop(&mut self.cluster, server);
+            }
             let victim_lease = fault.get_victim().and_then(|victim| self.cluster.get_lease(victim));
             let has_survivor = self.cluster.get_workers().len() > 1;
             active.push((fault, fault.inject(&mut self.cluster), class));

@@ -59,7 +59,7 @@ impl Image {
 }
 
 impl Network {
-    /// Stops `server` as `SIGTERM` does. It has no image if it is down or was never formatted.
+    /// Stops `server` as `SIGTERM` does after its [`PlannedStop`](farleaf_memory::PlannedStop). It has no image if it is down or was never formatted.
     pub fn stop_server(&mut self, server: ServerId) -> Option<Image> {
         let (memory, disk) = (self.get_memory(server).cloned(), self.servers[server.0].disk.take());
         self.kill_server(server);

@@ -1,13 +1,15 @@
-//! A rolling restart under writes, in which each server is down for 3 s.
+//! Rolling restarts under writes.
 
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, ClusterOptions, ServerId};
+use farleaf_sim::{
+    AtomicShape, Cluster, ClusterOptions, DiskOptions, KeyOrder, Load, OutcomeCounts, ServerId,
+};
 use farleaf_tree::Error;
 
-/// Restarts each of three servers, and writes once while it is down. The next one stops after `interval`, or
+/// Restarts each of three servers after 3 s, and writes once while it is down. The next one stops after `interval`, or
 /// else once the last one is ready. Returns the errors.
 fn restart_servers(interval: Option<Duration>) -> Vec<Error> {
     let mut options = ClusterOptions::default();
@@ -15,6 +17,7 @@ fn restart_servers(interval: Option<Duration>) -> Vec<Error> {
     let mut cluster = Cluster::new(1, options);
     let (worker, mut errors) = (cluster.connect_worker(), Vec::new());
     for server in cluster.get_servers() {
+        Load::from_new_keys(1, 1).run_planned_stop(&mut cluster, server);
         let image = cluster.network.stop_server(server);
         cluster.run_for(Duration::from_millis(100));
         let tag = cluster.submit(worker, create_put(b"key", server.get_address().as_bytes()));
@@ -42,14 +45,56 @@ fn a_rolling_restart_that_leaves_time_for_the_copies_fails_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rolling restart that ignores readiness fails writes")]
 fn a_rolling_restart_that_ignores_readiness_fails_no_write() {
-    let errors = restart_servers(Some(Duration::ZERO));
-    assert!(errors.iter().all(|it| matches!(it, Error::NotApplied(_))), "{errors:?}");
-    assert!(
-        errors.is_empty(),
-        "known issue: a rolling restart that ignores readiness fails writes"
-    );
+    assert_eq!(restart_servers(Some(Duration::ZERO)), []);
+}
+
+/// Restarts every memory server and then every worker in turn, under inserts, increments and batches.
+fn restart_under_load(seed: u64, seeded_bug: Option<SeededBug>) -> OutcomeCounts {
+    let mut options = ClusterOptions { server_count: 4, ..ClusterOptions::default() };
+    let disk = DiskOptions { sync_time: Duration::from_micros(300), log_bytes: 4 << 20 };
+    options.network.disk = seed.is_multiple_of(2).then_some(disk);
+    options.network.memory.scratch_slot_count = 256;
+    (options.network.round_trip, options.network.seeded_bug) =
+        (Duration::from_millis(2), seeded_bug);
+    let mut cluster = Cluster::new(seed, options);
+    let workers = cluster.connect_workers(4);
+    let mut load = Load::from_inserts(KeyOrder::Ascending, 2, 2);
+    load.workload.atomic_shape = AtomicShape {
+        counter_percent: 10,
+        counter_count: 8,
+        batch_percent: 5,
+        ..Default::default()
+    };
+    load.budget = usize::MAX;
+    let interval = Duration::from_millis(200);
+    for server in cluster.get_servers() {
+        load.run_for(&mut cluster, interval);
+        load.run_planned_stop(&mut cluster, server);
+        let image = cluster.network.stop_server(server);
+        load.run_for(&mut cluster, interval * (seed % 3) as u32);
+        cluster.network.resume_server(server, image.as_ref());
+        let is_ready = |it: &Cluster| it.network.get_memory(server).unwrap().is_ready();
+        assert!(load.run_until(&mut cluster, Duration::from_secs(20), is_ready));
+    }
+    for worker in workers {
+        cluster.close_worker(worker);
+        cluster.start_worker();
+        load.run_for(&mut cluster, interval);
+    }
+    load.run_requests(&mut cluster, 0);
+    assert!(seeded_bug.is_some() || cluster.network.get_event_count("session_failed") == 0);
+    cluster.finish();
+    cluster.get_counts()
+}
+
+#[test]
+fn a_rolling_restart_under_load_fails_no_request() {
+    for seed in 0..6 {
+        let counts = restart_under_load(seed, None);
+        assert_eq!((counts.unknown, counts.not_applied), (0, 0), "seed {seed}");
+    }
+    assert!(restart_under_load(1, Some(SeededBug("accept-stop-without-drain"))).unknown > 0);
 }
 
 /// Restarts 12 servers in turn, each once the previous one is ready. Returns the most primaries that a member has

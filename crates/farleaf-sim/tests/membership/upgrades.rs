@@ -60,12 +60,11 @@ fn a_rolling_upgrade_under_load_waits_for_every_member_and_lease() {
             let obstacle =
                 ChangeError::OutdatedServer { address: server.get_address(), level: NEW_LEVEL };
             check_refusal(&mut cluster, &mut load, obstacle);
+            load.run_planned_stop(&mut cluster, server);
             restart_server(&mut cluster, server);
             load.run_for(&mut cluster, Duration::from_millis(100));
         }
         cluster.wait_for_recovery();
-        // The stop of a memory server interrupts writes. Nothing else may.
-        let unknown_count = cluster.get_counts().unknown;
         for (index, &worker) in old_workers.iter().enumerate() {
             let lease_count = old_workers.len() - index;
             let obstacle = ChangeError::OutdatedLeases { lease_count, level: NEW_LEVEL };
@@ -82,7 +81,7 @@ fn a_rolling_upgrade_under_load_waits_for_every_member_and_lease() {
         let status = cluster.wait_for_recovery();
         assert_eq!((status.format_level, status.can_upgrade), (NEW_LEVEL.0, false));
         let counts = cluster.get_counts();
-        assert_eq!((counts.unknown, counts.not_applied), (unknown_count, 0), "seed {seed}");
+        assert_eq!((counts.unknown, counts.not_applied), (0, 0), "seed {seed}");
         cluster.finish();
     }
 }

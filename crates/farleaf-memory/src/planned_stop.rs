@@ -1,0 +1,40 @@
+//! Decides when a server that was asked to stop closes its connections.
+//!
+//! The loss of a member ends every session, and a write in flight would have an unknown outcome. So the server
+//! announces its stop, and waits until each session has accepted it. Only a session retains its lease.
+
+use std::time::Duration;
+
+use farleaf_fabric::Timestamp;
+
+use crate::memory::Memory;
+
+/// A server that is not ready announces its stop after at most this time. The pool may need it until the
+/// previous server of a rolling restart has returned.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A session accepts a stop about 1 s after the announcement, even if its writes have not finished.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The stop of one server, from its request until the server may close its connections.
+pub struct PlannedStop {
+    /// The end of the present wait.
+    deadline: Timestamp,
+    is_announced: bool,
+}
+
+impl PlannedStop {
+    /// Starts a stop that was requested at `now`.
+    pub fn new(now: Timestamp) -> Self {
+        Self { deadline: now + READINESS_TIMEOUT, is_announced: false }
+    }
+
+    /// Announces the stop when that is due, and returns whether the server of `memory` may stop.
+    pub fn poll_completion(&mut self, memory: &Memory, now: Timestamp) -> bool {
+        let is_awaited = || memory.has_live_lease(|row| row.is_retained && !row.accepts_stop);
+        if !self.is_announced && (memory.is_ready() || now >= self.deadline || !is_awaited()) {
+            memory.announce_stop();
+            *self = Self { deadline: now + ACCEPTANCE_TIMEOUT, is_announced: true };
+        }
+        self.is_announced && (now >= self.deadline || !is_awaited())
+    }
+}
