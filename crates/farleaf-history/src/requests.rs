@@ -54,6 +54,7 @@ impl<K: Ord + Clone + Debug> History<K> {
         };
         match (request, result) {
             (Request::Get(_) | Request::Scan { .. }, Err(_)) => {}
+            (Request::Count { .. } | Request::ListKeys { .. }, _) => {}
             (Request::Get(key), Ok(Response::Value(value))) => {
                 let value = value.as_deref().map(ValueId::from_bytes);
                 self.record_get(interval, convert_key(key), value);

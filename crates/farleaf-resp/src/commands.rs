@@ -7,19 +7,49 @@ const MAX_QUOTED_BYTES: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Command {
+    Key(KeyCommand),
+    Keys(KeysCommand),
+    Range(RangeCommand),
+    Batch(BatchCommand),
+    Local(LocalCommand),
+}
+
+/// A command that runs one operation on one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum KeyCommand {
     Get,
+    Describe(Property),
     Set,
     SetAbsent,
+    GetDelete,
     /// `INCR` or `INCRBY`, or their negations.
     Increment {
         is_negated: bool,
     },
+}
+
+/// What a command returns instead of a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Property {
+    Type,
+    Length,
+    TimeToLive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RangeCommand {
+    Range,
+    Delete,
+    Count,
+    Size,
+    Scan,
+}
+
+/// A command that runs as an atomic batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BatchCommand {
     MultiSet,
     MultiSetAbsent,
-    Range,
-    DeleteRange,
-    Keys(KeysCommand),
-    Local(LocalCommand),
 }
 
 /// A command that runs one operation for each of its keys.
@@ -43,6 +73,7 @@ pub(crate) enum LocalCommand {
     Config,
     Select,
     Quit,
+    Reset,
     Multi,
     Exec,
     Discard,
@@ -50,49 +81,86 @@ pub(crate) enum LocalCommand {
     Unwatch,
 }
 
+/// What a command has access to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Read,
+    Write,
+    /// The settings of the server.
+    Admin,
+    /// Its own connection, or what clients ask for when they connect.
+    Connection,
+}
+
+impl Class {
+    pub(crate) const ALL: [Self; 4] = [Self::Read, Self::Write, Self::Admin, Self::Connection];
+
+    /// Returns the name of its ACL category in Valkey.
+    pub(crate) fn get_name(self) -> &'static str {
+        ["read", "write", "admin", "connection"][self as usize]
+    }
+}
+
 pub(crate) struct Specification {
     pub(crate) name: &'static str,
     pub(crate) command: Command,
     /// The number of arguments with the name, or its negation if that is a minimum.
     pub(crate) arity: i64,
+    pub(crate) class: Class,
 }
 
 /// The frequent commands come first.
-pub(crate) const SPECIFICATIONS: [Specification; 30] = {
-    const fn specify(name: &'static str, command: Command, arity: i64) -> Specification {
-        Specification { name, command, arity }
+pub(crate) const SPECIFICATIONS: &[Specification] = {
+    use Class::{Admin, Connection, Read, Write};
+    use Command::{Batch, Key, Keys, Local, Range};
+    const fn specify(
+        name: &'static str,
+        command: Command,
+        arity: i64,
+        class: Class,
+    ) -> Specification {
+        Specification { name, command, arity, class }
     }
-    [
-        specify("get", Command::Get, 2),
-        specify("set", Command::Set, -3),
-        specify("range", Command::Range, -3),
-        specify("del", Command::Keys(KeysCommand::Delete), -2),
-        specify("mget", Command::Keys(KeysCommand::MultiGet), -2),
-        specify("exists", Command::Keys(KeysCommand::Exists), -2),
-        specify("incr", Command::Increment { is_negated: false }, 2),
-        specify("incrby", Command::Increment { is_negated: false }, 3),
-        specify("decr", Command::Increment { is_negated: true }, 2),
-        specify("decrby", Command::Increment { is_negated: true }, 3),
-        specify("multi", Command::Local(LocalCommand::Multi), 1),
-        specify("exec", Command::Local(LocalCommand::Exec), 1),
-        specify("mset", Command::MultiSet, -3),
-        specify("msetnx", Command::MultiSetAbsent, -3),
-        specify("delrange", Command::DeleteRange, 3),
-        specify("setnx", Command::SetAbsent, 3),
-        specify("unlink", Command::Keys(KeysCommand::Delete), -2),
-        specify("ping", Command::Local(LocalCommand::Ping), -1),
-        specify("echo", Command::Local(LocalCommand::Echo), 2),
-        specify("hello", Command::Local(LocalCommand::Hello), -1),
-        specify("auth", Command::Local(LocalCommand::Auth), -2),
-        specify("info", Command::Local(LocalCommand::Info), -1),
-        specify("client", Command::Local(LocalCommand::Client), -2),
-        specify("command", Command::Local(LocalCommand::Command), -1),
-        specify("config", Command::Local(LocalCommand::Config), -2),
-        specify("select", Command::Local(LocalCommand::Select), 2),
-        specify("quit", Command::Local(LocalCommand::Quit), -1),
-        specify("discard", Command::Local(LocalCommand::Discard), 1),
-        specify("watch", Command::Local(LocalCommand::Watch), -2),
-        specify("unwatch", Command::Local(LocalCommand::Unwatch), 1),
+    &[
+        specify("get", Key(KeyCommand::Get), 2, Read),
+        specify("set", Key(KeyCommand::Set), -3, Write),
+        specify("range", Range(RangeCommand::Range), -3, Read),
+        specify("del", Keys(KeysCommand::Delete), -2, Write),
+        specify("mget", Keys(KeysCommand::MultiGet), -2, Read),
+        specify("exists", Keys(KeysCommand::Exists), -2, Read),
+        specify("incr", Key(KeyCommand::Increment { is_negated: false }), 2, Write),
+        specify("incrby", Key(KeyCommand::Increment { is_negated: false }), 3, Write),
+        specify("decr", Key(KeyCommand::Increment { is_negated: true }), 2, Write),
+        specify("decrby", Key(KeyCommand::Increment { is_negated: true }), 3, Write),
+        specify("multi", Local(LocalCommand::Multi), 1, Connection),
+        specify("exec", Local(LocalCommand::Exec), 1, Connection),
+        specify("mset", Batch(BatchCommand::MultiSet), -3, Write),
+        specify("msetnx", Batch(BatchCommand::MultiSetAbsent), -3, Write),
+        specify("setnx", Key(KeyCommand::SetAbsent), 3, Write),
+        specify("getdel", Key(KeyCommand::GetDelete), 2, Write),
+        specify("unlink", Keys(KeysCommand::Delete), -2, Write),
+        specify("delrange", Range(RangeCommand::Delete), 3, Write),
+        specify("countrange", Range(RangeCommand::Count), -3, Read),
+        specify("scan", Range(RangeCommand::Scan), -2, Read),
+        specify("dbsize", Range(RangeCommand::Size), 1, Read),
+        specify("type", Key(KeyCommand::Describe(Property::Type)), 2, Read),
+        specify("strlen", Key(KeyCommand::Describe(Property::Length)), 2, Read),
+        specify("ttl", Key(KeyCommand::Describe(Property::TimeToLive)), 2, Read),
+        specify("pttl", Key(KeyCommand::Describe(Property::TimeToLive)), 2, Read),
+        specify("ping", Local(LocalCommand::Ping), -1, Connection),
+        specify("echo", Local(LocalCommand::Echo), 2, Connection),
+        specify("hello", Local(LocalCommand::Hello), -1, Connection),
+        specify("auth", Local(LocalCommand::Auth), -2, Connection),
+        specify("info", Local(LocalCommand::Info), -1, Connection),
+        specify("client", Local(LocalCommand::Client), -2, Connection),
+        specify("command", Local(LocalCommand::Command), -1, Connection),
+        specify("config", Local(LocalCommand::Config), -2, Admin),
+        specify("select", Local(LocalCommand::Select), 2, Connection),
+        specify("quit", Local(LocalCommand::Quit), -1, Connection),
+        specify("reset", Local(LocalCommand::Reset), 1, Connection),
+        specify("discard", Local(LocalCommand::Discard), 1, Connection),
+        specify("watch", Local(LocalCommand::Watch), -2, Connection),
+        specify("unwatch", Local(LocalCommand::Unwatch), 1, Connection),
     ]
 };
 
@@ -105,6 +173,8 @@ pub(crate) enum Refusal {
     UnknownSubcommand(&'static str, Quoted),
     #[error("ERR syntax error: Farleaf does not support the option '{1}' of {0}")]
     UnknownOption(&'static str, Quoted),
+    #[error("ERR unknown {0} name '{1}'")]
+    UnknownName(&'static str, Quoted),
     #[error("ERR wrong number of arguments for '{0}' command")]
     WrongArity(&'static str),
     #[error("ERR {0}")]

@@ -59,7 +59,6 @@ pub(crate) struct Connection {
     pub(crate) pipeline: Pipeline,
     pub(crate) timer: CommandTimer,
     pub(crate) liveness: Liveness,
-    accepted_at: Instant,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
     /// Whether the connection can do nothing until the client reads.
@@ -83,11 +82,10 @@ impl Connection {
         let age = socket.read_activity()?.send_idle_duration;
         let connected_at = now.checked_sub(age).unwrap_or(shared.started_at);
         Ok(Self {
+            pipeline: Pipeline::new(shared, socket.get_peer_address()),
             socket,
             timer: CommandTimer::new(connected_at),
             liveness: Liveness::new(connected_at, !is_drained, shared.options.client.get_timeout()),
-            pipeline: Pipeline::new(shared),
-            accepted_at: now,
             progressed_at: now,
             is_stalled: false,
             is_backlogged: false,
@@ -330,7 +328,7 @@ impl Connection {
     /// Returns why the connection must be closed, if one of its timeouts has passed.
     pub(crate) fn find_timeout(&self, shared: &Shared, now: Instant) -> Option<&'static str> {
         let timeout = shared.options.client_timeout;
-        if !self.pipeline.is_authenticated() && self.accepted_at + timeout <= now {
+        if self.pipeline.get_unauthenticated_since().is_some_and(|start| start + timeout <= now) {
             Some("the client did not authenticate")
         } else if self.is_stalled && self.progressed_at + timeout <= now {
             Some("the client does not read its replies")

@@ -1,23 +1,23 @@
 //! The replies that describe the server: `INFO`, `COMMAND` and `CONFIG GET`.
 
 use crate::commands::{
-    Command, KeysCommand, Quoted, Refusal, SPECIFICATIONS, Specification, find_specification,
-    is_keyword,
+    Class, Command, Quoted, Refusal, SPECIFICATIONS, Specification, find_specification, is_keyword,
 };
 use crate::encoder::Encoder;
 use crate::metrics::Snapshot;
 use crate::parser::Arguments;
+use crate::pattern::Pattern;
 use crate::server::Shared;
 
 /// The Redis version that clients are told, from which they infer the protocol features.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
 
-/// Writes every section, whichever were requested. It has each field that `redis-cli --stat` prints.
+/// `INFO [section ...]`, with each field that `redis-cli --stat` prints.
 ///
-/// Only a scan can count the keys, and both tools take a missing count as 0. redis_exporter reads the
+/// A count of the keys would have to wait for the pool, and both tools take a missing count as 0. redis_exporter reads the
 /// field `db0`, and passes `NaN` on. `--stat` always prints an integer, from the first occurrence of the
 /// text `db0:keys`. That is -1, which is what `INFO` of Redis has for a figure without a value.
-pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
+pub(crate) fn write_info(arguments: Arguments<'_>, shared: &Shared, encoder: &mut Encoder<'_>) {
     let snapshots = shared.copy_snapshots();
     let sum_threads =
         |get_value: fn(&Snapshot) -> u64| snapshots.iter().map(|it| get_value(it)).sum::<u64>();
@@ -31,7 +31,7 @@ pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
          # Stats\ntotal_connections_received:{}\ntotal_commands_processed:{}\n\n\
          # Replication\nrole:master\n\n\
          # Cluster\ncluster_enabled:0\n\n\
-         # Keyspace\nuncounted_db0:keys=-1\ndb0:keys=NaN,expires=0,avg_ttl=0\n",
+         # Keyspace\nuncounted_db0:keys=-1\ndb0:keys=NaN,expires=0,avg_ttl=0",
         env!("CARGO_PKG_VERSION"),
         shared.started_at.elapsed().as_secs(),
         sum_threads(|snapshot| snapshot.connection_count as u64),
@@ -39,7 +39,15 @@ pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
         sum_threads(|snapshot| snapshot.counters.accepted_count),
         sum_threads(|snapshot| snapshot.counters.command_count),
     );
-    encoder.write_text(&text.replace('\n', "\r\n"));
+    let is_requested = |section: &&str| {
+        let name = section.lines().next().unwrap_or_default().trim_start_matches("# ");
+        let selects_section = |argument| {
+            [name, "all", "default", "everything"].iter().any(|it| is_keyword(argument, it))
+        };
+        arguments.len() == 1 || arguments.iter_from(1).any(selects_section)
+    };
+    let sections = text.split("\n\n").filter(is_requested).map(|section| format!("{section}\n"));
+    encoder.write_text(&Vec::from_iter(sections).join("\n").replace('\n', "\r\n"));
 }
 
 fn read_resident_bytes() -> Option<usize> {
@@ -47,18 +55,20 @@ fn read_resident_bytes() -> Option<usize> {
     Some(fields.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
-/// `COMMAND [COUNT | LIST | DOCS | INFO [name ...]]`
+/// `COMMAND [COUNT | LIST [FILTERBY kind argument] | DOCS [name ...] | INFO [name ...]]`
 pub(crate) fn write_commands(
     arguments: Arguments<'_>,
     encoder: &mut Encoder<'_>,
 ) -> Result<(), Refusal> {
     let subcommand = arguments.iter_from(1).next().unwrap_or(b"INFO");
     match subcommand.to_ascii_uppercase().as_slice() {
+        b"COUNT" if arguments.len() > 2 => return Err(Refusal::WrongArity("command|count")),
         b"COUNT" => encoder.write_integer(SPECIFICATIONS.len() as i64),
         b"DOCS" => encoder.start_map(0),
         b"LIST" => {
-            encoder.start_array(SPECIFICATIONS.len());
-            SPECIFICATIONS.iter().for_each(|entry| encoder.write_bulk(entry.name.as_bytes()));
+            let selected = filter_commands(arguments)?;
+            encoder.start_array(selected.len());
+            selected.iter().for_each(|entry| encoder.write_bulk(entry.name.as_bytes()));
         }
         b"INFO" if arguments.len() <= 2 => {
             encoder.start_array(SPECIFICATIONS.len());
@@ -78,17 +88,47 @@ pub(crate) fn write_commands(
     Ok(())
 }
 
+/// Returns the commands that `COMMAND LIST` selects.
+fn filter_commands(arguments: Arguments<'_>) -> Result<Vec<&'static Specification>, Refusal> {
+    let specifications = SPECIFICATIONS.iter();
+    let (kind, argument) = match *Vec::from_iter(arguments.iter_from(2)) {
+        [] => return Ok(specifications.collect()),
+        [option, kind, argument] if is_keyword(option, "FILTERBY") => (kind, argument),
+        _ => {
+            return Err(Refusal::Invalid(
+                "syntax error: COMMAND LIST takes FILTERBY kind argument",
+            ));
+        }
+    };
+    match kind.to_ascii_uppercase().as_slice() {
+        b"MODULE" => Ok(Vec::new()),
+        b"PATTERN" => {
+            let pattern = Pattern::parse(&argument.to_ascii_lowercase())?;
+            Ok(specifications.filter(|it| pattern.matches(it.name.as_bytes())).collect())
+        }
+        b"ACLCAT" => {
+            let class = Class::ALL.into_iter().find(|class| is_keyword(argument, class.get_name()));
+            let class = class.ok_or(Refusal::Invalid(
+                "the categories of Farleaf are read, write, admin and connection",
+            ))?;
+            Ok(specifications.filter(|it| it.class == class).collect())
+        }
+        _ => Err(Refusal::UnknownOption("COMMAND LIST FILTERBY", Quoted::new(kind))),
+    }
+}
+
 fn write_specification(specification: &Specification, encoder: &mut Encoder<'_>) {
     // The positions are those of the first key and the last key, and the step between keys.
-    let (flag, key_positions) = match specification.command {
-        Command::Get => ("readonly", [1, 1, 1]),
-        Command::Set | Command::SetAbsent | Command::Increment { .. } => ("write", [1, 1, 1]),
-        Command::MultiSet | Command::MultiSetAbsent => ("write", [1, -1, 2]),
-        Command::Range => ("readonly", [0, 0, 0]),
-        Command::DeleteRange => ("write", [0, 0, 0]),
-        Command::Keys(KeysCommand::Delete) => ("write", [1, -1, 1]),
-        Command::Keys(_) => ("readonly", [1, -1, 1]),
-        Command::Local(_) => ("fast", [0, 0, 0]),
+    let key_positions = match specification.command {
+        Command::Key(_) => [1, 1, 1],
+        Command::Keys(_) => [1, -1, 1],
+        Command::Batch(_) => [1, -1, 2],
+        Command::Range(_) | Command::Local(_) => [0, 0, 0],
+    };
+    let flag = match specification.class {
+        Class::Read => "readonly",
+        Class::Connection => "fast",
+        class => class.get_name(),
     };
     encoder.start_array(10);
     encoder.write_bulk(specification.name.as_bytes());
@@ -100,7 +140,7 @@ fn write_specification(specification: &Specification, encoder: &mut Encoder<'_>)
     (0..4).for_each(|_| encoder.start_array(0));
 }
 
-/// `CONFIG GET name ...`, where a name can end in `*`.
+/// `CONFIG GET pattern ...`
 pub(crate) fn write_config(
     arguments: Arguments<'_>,
     shared: &Shared,
@@ -113,19 +153,23 @@ pub(crate) fn write_config(
         return Err(Refusal::WrongArity("config|get"));
     }
     let max_connections = shared.get_max_connections().to_string();
-    let mut settings = vec![
+    let settings = [
         ("appendonly", "no"),
         ("databases", "1"),
         ("maxclients", &max_connections),
         ("maxmemory-policy", "noeviction"),
         ("save", ""),
     ];
-    settings.retain(|(name, _)| {
-        arguments.iter_from(2).any(|pattern| match pattern.strip_suffix(b"*") {
-            Some(prefix) => name.get(..prefix.len()).is_some_and(|start| is_keyword(prefix, start)),
-            None => is_keyword(pattern, name),
-        })
-    });
+    let mut is_selected = settings.map(|_| false);
+    for text in arguments.iter_from(2) {
+        let pattern = Pattern::parse(&text.to_ascii_lowercase())?;
+        for (is_selected, (name, _)) in is_selected.iter_mut().zip(settings) {
+            *is_selected |= pattern.matches(name.as_bytes());
+        }
+    }
+    let settings =
+        settings.into_iter().zip(is_selected).filter_map(|(it, keeps)| keeps.then_some(it));
+    let settings = Vec::from_iter(settings);
     encoder.start_map(settings.len());
     for (name, value) in settings {
         encoder.write_bulk(name.as_bytes());

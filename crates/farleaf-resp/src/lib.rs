@@ -15,6 +15,7 @@
 //! ```
 
 mod admission;
+mod clients;
 mod commands;
 mod connection;
 mod cursor;
@@ -31,8 +32,10 @@ mod large_reads;
 mod liveness;
 mod metrics;
 mod parser;
+mod pattern;
 mod pipeline;
 mod range_deadlines;
+mod range_requests;
 mod replies;
 mod reply_format;
 mod requests;

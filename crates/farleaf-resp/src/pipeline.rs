@@ -1,18 +1,20 @@
 //! The commands of one connection, from request bytes to reply bytes, without I/O.
 
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use farleaf::{Bytes, Cause, Error, Request, Response};
 
 use crate::admission::{Grant, Lane, MAX_WINDOW};
-use crate::commands::{Command, KeysCommand, LocalCommand, Refusal};
+use crate::commands::{Command, KeyCommand, KeysCommand, LocalCommand, RangeCommand, Refusal};
 use crate::deadline::ReadTimer;
 use crate::encoder::Encoder;
 use crate::large_reads::{MIN_LARGE_READ_BYTES, get_sample_key_count};
 use crate::parser::Parser;
+use crate::range_requests::parse_range_command;
 use crate::replies::Replies;
-use crate::reply_format::Source;
-use crate::requests::{check_key, create_key_request, parse_range, parse_scan, parse_single_key};
+use crate::reply_format::{ReplyPlan, Source};
+use crate::requests::{check_key, create_key_request, parse_single_key};
 use crate::reservation::{SizeEstimate, measure_result, truncate_page};
 use crate::scheduler::{OperationResult, Scheduler, Sequence, Submission, Submitter};
 use crate::server::Shared;
@@ -117,10 +119,10 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    pub(crate) fn new(shared: &Shared) -> Self {
+    pub(crate) fn new(shared: &Shared, address: SocketAddr) -> Self {
         Self {
             parser: Parser::default(),
-            session: Session::new(shared),
+            session: Session::new(shared, address),
             scheduler: Scheduler::default(),
             replies: Replies::default(),
             estimate: SizeEstimate::default(),
@@ -137,7 +139,11 @@ impl Pipeline {
     }
 
     pub(crate) fn is_authenticated(&self) -> bool {
-        self.session.is_authenticated
+        self.session.unauthenticated_since.is_none()
+    }
+
+    pub(crate) fn get_unauthenticated_since(&self) -> Option<Instant> {
+        self.session.unauthenticated_since
     }
 
     #[inline]
@@ -414,11 +420,7 @@ impl Pipeline {
         let command = self.session.admit_command(arguments)?;
         let is_exec =
             command == Command::Local(LocalCommand::Exec) && self.session.is_in_transaction();
-        let is_queued = self.session.is_in_transaction()
-            && !matches!(
-                command,
-                Command::Local(LocalCommand::Exec | LocalCommand::Discard | LocalCommand::Quit)
-            );
+        let is_queued = self.session.queues_command(command);
         let (mut request, source) = match command {
             _ if is_queued => return self.queue_command(command, input, room, turn),
             Command::Local(command) if !is_exec => {
@@ -433,9 +435,7 @@ impl Pipeline {
             _ if self.get_pending_count() >= turn.command_limit && !self.has_expired_input() => {
                 return Ok(false);
             }
-            Command::Get | Command::Set | Command::SetAbsent | Command::Increment { .. } => {
-                parse_single_key(command, arguments)?
-            }
+            Command::Key(command) => parse_single_key(command, arguments)?,
             Command::Keys(command) => {
                 // A refused command changes nothing, so every key is checked before one runs.
                 arguments.iter_from(1).try_for_each(|key| check_key(key).map(drop))?;
@@ -447,11 +447,11 @@ impl Pipeline {
             _ if self.scheduler.get_range_count() >= (turn.grant.window / RANGE_WEIGHT).max(2) => {
                 return Ok(false);
             }
-            Command::Range => (parse_scan(arguments)?, Source::Operation),
-            Command::DeleteRange => {
-                (Request::DeleteRange(parse_range(arguments)?), Source::Operation)
-            }
-            Command::MultiSet | Command::MultiSetAbsent => {
+            Command::Range(command) => match parse_range_command(command, arguments)? {
+                (request, Some(plan)) => (request, self.replies.push_plan(plan)),
+                (request, None) => (request, Source::Operation),
+            },
+            Command::Batch(_) => {
                 let mut transaction = Transaction::default();
                 transaction.add_command(command, arguments)?;
                 self.start_batch(transaction, false)
@@ -479,8 +479,7 @@ impl Pipeline {
 
     fn start_batch(&mut self, transaction: Transaction, is_array: bool) -> (Request, Source) {
         let (request, reply) = transaction.finish(is_array);
-        self.replies.push_batch_reply(reply);
-        (request, Source::Batch)
+        (request, self.replies.push_plan(ReplyPlan::Batch(reply)))
     }
 
     /// As [`Pipeline::start_operation`], for a command between `MULTI` and `EXEC`. It takes memory like an operation.
@@ -509,8 +508,12 @@ impl Pipeline {
     #[inline]
     fn has_window(&self, command: Command, grant: Grant, room: &mut Room) -> bool {
         let lane = match command {
-            Command::DeleteRange | Command::Keys(KeysCommand::Delete) => Some(Lane::Delete),
-            Command::Get | Command::Range | Command::Keys(_) => None,
+            Command::Key(KeyCommand::GetDelete)
+            | Command::Keys(KeysCommand::Delete)
+            | Command::Range(RangeCommand::Delete) => Some(Lane::Delete),
+            Command::Key(KeyCommand::Get | KeyCommand::Describe(_))
+            | Command::Keys(_)
+            | Command::Range(_) => None,
             _ => Some(Lane::Write),
         };
         room.refused_lane = lane.filter(|&lane| !grant.is_admitted[lane as usize]);

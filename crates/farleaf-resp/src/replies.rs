@@ -8,7 +8,7 @@ use farleaf_socket::ByteQueue;
 
 use crate::commands::KeysCommand;
 use crate::encoder::{Encoder, Protocol};
-use crate::reply_format::{BatchReply, Source, has_found_key, write_error, write_response};
+use crate::reply_format::{ReplyPlan, Source, has_found_key, write_error, write_response};
 use crate::reservation::{OPERATION_BYTES, measure_result};
 use crate::scheduler::{OperationResult, Scheduler};
 
@@ -31,8 +31,8 @@ struct Aggregate {
 pub(crate) struct Replies {
     queue: VecDeque<(Source, Protocol)>,
     literals: VecDeque<u8>,
-    /// One for each `Source::Batch` in `queue`.
-    batch_replies: VecDeque<BatchReply>,
+    /// One for each `Source::Planned` in `queue`.
+    plans: VecDeque<ReplyPlan>,
     aggregate: Aggregate,
     /// The rest of a reply to `MGET`, which is passed on in pieces so that it is never held twice.
     remainder: ByteQueue,
@@ -80,7 +80,7 @@ impl Replies {
     pub(crate) fn get_capacity_bytes(&self) -> usize {
         self.queue.capacity() * size_of::<(Source, Protocol)>()
             + self.literals.capacity()
-            + self.batch_replies.iter().map(BatchReply::get_used_bytes).sum::<usize>()
+            + self.plans.iter().map(ReplyPlan::get_used_bytes).sum::<usize>()
             + self.aggregate.encoded_values.get_capacity_bytes()
     }
 
@@ -98,9 +98,10 @@ impl Replies {
         }
     }
 
-    /// Adds the plan for the next `Source::Batch`.
-    pub(crate) fn push_batch_reply(&mut self, reply: BatchReply) {
-        self.batch_replies.push_back(reply);
+    /// Adds the plan of the next reply, and returns the source to push for it.
+    pub(crate) fn push_plan(&mut self, plan: ReplyPlan) -> Source {
+        self.plans.push_back(plan);
+        Source::Planned
     }
 
     pub(crate) fn push_literal(&mut self, reply: &[u8]) {
@@ -141,13 +142,10 @@ impl Replies {
                     let aggregate = std::mem::take(&mut self.aggregate);
                     aggregate.start_reply(command, &mut encoder).map(|rest| self.remainder = rest)
                 }
-                Source::Batch => {
+                Source::Planned => {
                     let Some(result) = scheduler.pop_result() else { return };
-                    let reply = self.batch_replies.pop_front().expect("each batch has a plan");
-                    result.map(|response| match response {
-                        Response::Batch(outcome) => reply.write_outcome(&mut encoder, &outcome),
-                        _ => unreachable!("the response to Request::Batch is Response::Batch"),
-                    })
+                    let plan = self.plans.pop_front().expect("push_plan has returned the source");
+                    result.map(|response| plan.write_response(&mut encoder, &response))
                 }
                 _ => match scheduler.pop_result() {
                     None => return,

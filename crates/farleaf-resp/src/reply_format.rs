@@ -2,9 +2,10 @@
 
 use farleaf::{BatchOutcome, Entries, Error, Response};
 
-use crate::commands::KeysCommand;
+use crate::commands::{KeysCommand, Property};
 use crate::cursor::encode_cursor;
 use crate::encoder::Encoder;
+use crate::pattern::Pattern;
 
 /// What a reply is made from.
 #[derive(Clone, Copy)]
@@ -13,6 +14,8 @@ pub(crate) enum Source {
     Literal(usize),
     /// The result of one operation.
     Operation,
+    /// A property of the value of one lookup.
+    Property(Property),
     /// The previous value of one write.
     PreviousValue,
     /// Whether one write was applied, as an integer.
@@ -21,8 +24,33 @@ pub(crate) enum Source {
     Keys(KeysCommand, usize),
     /// The writes of an `MSET`, or of an `MSETNX` if `is_conditional`.
     Pairs { pair_count: usize, is_conditional: bool },
-    /// The outcome of one batch, and its [`BatchReply`].
-    Batch,
+    /// The result of one operation, and a [`ReplyPlan`].
+    Planned,
+}
+
+/// What a reply needs from its command, if that is too large for a [`Source`].
+pub(crate) enum ReplyPlan {
+    Batch(BatchReply),
+    MatchingKeys(Pattern),
+}
+
+impl ReplyPlan {
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        match self {
+            Self::Batch(reply) => reply.get_used_bytes(),
+            Self::MatchingKeys(pattern) => pattern.get_used_bytes(),
+        }
+    }
+
+    pub(crate) fn write_response(&self, encoder: &mut Encoder<'_>, response: &Response) {
+        match (self, response) {
+            (Self::Batch(reply), Response::Batch(outcome)) => reply.write_outcome(encoder, outcome),
+            (Self::MatchingKeys(pattern), Response::Keys { keys, cursor }) => {
+                write_keys(encoder, keys, *cursor, |key| pattern.matches(key));
+            }
+            _ => unreachable!("{response:?} answers another request"),
+        }
+    }
 }
 
 /// The sources of the replies to the commands of a batch.
@@ -47,7 +75,7 @@ impl BatchReply {
         self.sources.push(Source::Literal(reply.len()));
     }
 
-    pub(crate) fn write_outcome(&self, encoder: &mut Encoder<'_>, outcome: &BatchOutcome) {
+    fn write_outcome(&self, encoder: &mut Encoder<'_>, outcome: &BatchOutcome) {
         if self.is_array {
             encoder.start_array(self.sources.len());
         }
@@ -121,14 +149,42 @@ pub(crate) fn write_response(encoder: &mut Encoder<'_>, response: &Response, sou
         Response::Written { applied, .. } if matches!(source, Source::Applied) => {
             encoder.write_integer((*applied).into());
         }
-        Response::Value(value) => encoder.write_optional_bulk(value.as_deref()),
+        Response::Value(value) => match source {
+            Source::Property(property) => write_property(encoder, value.as_deref(), property),
+            _ => encoder.write_optional_bulk(value.as_deref()),
+        },
         Response::Written { applied: true, .. } | Response::Loaded => encoder.write_status("OK"),
         Response::Written { applied: false, .. } => encoder.write_optional_bulk(None),
         Response::Page { entries, is_last } => write_page(encoder, entries, *is_last),
         Response::Counter(sum) => encoder.write_integer(*sum),
         Response::Batch(_) => unreachable!("a batch has a BatchReply"),
-        Response::Deleted(count) => encoder.write_integer(count.cast_signed()),
+        Response::Deleted(count) | Response::Count { count, .. } => {
+            encoder.write_integer(count.cast_signed());
+        }
+        Response::Keys { keys, cursor } => write_keys(encoder, keys, *cursor, |_| true),
     }
+}
+
+/// Every value is a string, and none expires.
+fn write_property(encoder: &mut Encoder<'_>, value: Option<&[u8]>, property: Property) {
+    match property {
+        Property::Type => encoder.write_status(if value.is_some() { "string" } else { "none" }),
+        Property::Length => encoder.write_integer(value.map_or(0, <[u8]>::len) as i64),
+        Property::TimeToLive => encoder.write_integer(if value.is_some() { -1 } else { -2 }),
+    }
+}
+
+fn write_keys(
+    encoder: &mut Encoder<'_>,
+    keys: &Entries,
+    cursor: u64,
+    is_selected: impl Fn(&[u8]) -> bool,
+) {
+    let selected: Vec<_> = keys.iter().map(|(key, _)| key).filter(|key| is_selected(key)).collect();
+    encoder.start_array(2);
+    encoder.write_bulk(itoa::Buffer::new().format(cursor).as_bytes());
+    encoder.start_array(selected.len());
+    selected.into_iter().for_each(|key| encoder.write_bulk(key));
 }
 
 fn write_page(encoder: &mut Encoder<'_>, entries: &Entries, is_last: bool) {

@@ -1,20 +1,12 @@
-//! Translates the arguments of data commands into index requests.
-
-use std::ops::Bound;
+//! Translates the arguments of the commands on single keys into index requests.
 
 use farleaf::{
-    Bytes, Condition, Error, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write,
-    parse_integer,
+    Bytes, Condition, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write, parse_integer,
 };
 
-use crate::commands::{Command, KeysCommand, Quoted, Refusal, is_keyword};
-use crate::cursor::{CURSOR_MARKER, decode_cursor};
+use crate::commands::{KeyCommand, KeysCommand, Quoted, Refusal, is_keyword};
 use crate::parser::Arguments;
 use crate::reply_format::Source;
-
-const DEFAULT_PAGE_LIMIT: usize = 1000;
-/// A larger `LIMIT` means the same, since a page ends at about 1 MiB.
-const MAX_PAGE_LIMIT: usize = 1 << 20;
 
 #[inline]
 pub(crate) fn check_key(key: &[u8]) -> Result<&[u8], Refusal> {
@@ -37,27 +29,31 @@ pub(crate) fn check_value(value: &[u8]) -> Result<&[u8], Refusal> {
 /// Returns the request of a `command` for one key, and the source of its reply.
 #[inline(always)]
 pub(crate) fn parse_single_key(
-    command: Command,
+    command: KeyCommand,
     arguments: Arguments<'_>,
 ) -> Result<(Request, Source), Refusal> {
+    let copy_key = || check_key(arguments.get(1)).map(Bytes::from_slice);
     let (write, source) = match command {
-        Command::Set => {
+        KeyCommand::Get => return Ok((Request::Get(copy_key()?), Source::Operation)),
+        KeyCommand::Describe(property) => {
+            return Ok((Request::Get(copy_key()?), Source::Property(property)));
+        }
+        KeyCommand::Set => {
             let write = parse_set(arguments)?;
             let source =
                 if write.return_previous { Source::PreviousValue } else { Source::Operation };
             (write, source)
         }
-        Command::SetAbsent => {
+        KeyCommand::SetAbsent => {
             (Write { condition: Condition::Absent, ..parse_set(arguments)? }, Source::Applied)
         }
-        Command::Increment { is_negated } => {
+        KeyCommand::Increment { is_negated } => {
             (parse_increment(arguments, is_negated)?, Source::Operation)
         }
-        _ => {
-            debug_assert_eq!(command, Command::Get);
-            let key = Bytes::from_slice(check_key(arguments.get(1))?);
-            return Ok((Request::Get(key), Source::Operation));
-        }
+        KeyCommand::GetDelete => (
+            Write { return_previous: true, ..Write::for_delete(copy_key()?) },
+            Source::PreviousValue,
+        ),
     };
     Ok((Request::Write(write), source))
 }
@@ -114,55 +110,4 @@ pub(crate) fn create_key_request(command: KeysCommand, key: &[u8]) -> Request {
         KeysCommand::MultiGet | KeysCommand::Exists => Request::Get(key),
         KeysCommand::Delete => Request::Write(Write::for_delete(key)),
     }
-}
-
-/// `RANGE min max [REV] [LIMIT n]`
-pub(crate) fn parse_scan(arguments: Arguments<'_>) -> Result<Request, Refusal> {
-    let range = parse_range(arguments)?;
-    let (mut reverse, mut limit) = (false, DEFAULT_PAGE_LIMIT);
-    let mut options = arguments.iter_from(3);
-    while let Some(option) = options.next() {
-        if is_keyword(option, "REV") {
-            reverse = true;
-        } else if is_keyword(option, "LIMIT") {
-            let count = options.next().and_then(parse_limit);
-            limit = count.ok_or(Refusal::Invalid("LIMIT needs a positive integer"))?;
-        } else {
-            return Err(Refusal::UnknownOption("RANGE", Quoted::new(option)));
-        }
-    }
-    Ok(Request::Scan { range, reverse, limit })
-}
-
-/// Parses the `min` and `max` of `RANGE` and `DELRANGE`.
-pub(crate) fn parse_range(arguments: Arguments<'_>) -> Result<KeyRange, Refusal> {
-    let (min, max) = (arguments.get(1), arguments.get(2));
-    let range = KeyRange { start: parse_bound(min)?, end: parse_bound(max)? };
-    if min == b"+" || max == b"-" {
-        // No key is below the empty key.
-        return Ok(KeyRange { start: Bound::Unbounded, end: Bound::Excluded(Bytes::new()) });
-    }
-    Ok(range)
-}
-
-fn parse_bound(argument: &[u8]) -> Result<Bound<Bytes>, Refusal> {
-    match argument {
-        b"-" | b"+" => Ok(Bound::Unbounded),
-        [b'[', key @ ..] => Ok(Bound::Included(Bytes::from_slice(check_key(key)?))),
-        [b'(', key @ ..] => Ok(Bound::Excluded(Bytes::from_slice(check_key(key)?))),
-        [CURSOR_MARKER, digits @ ..] => {
-            let key = decode_cursor(digits).ok_or(Refusal::Invalid("the cursor is malformed"))?;
-            check_key(&key)?;
-            Ok(Bound::Excluded(key))
-        }
-        _ => Err(Refusal::Invalid("min and max must each be [key, (key, -, + or a cursor")),
-    }
-}
-
-fn parse_limit(argument: &[u8]) -> Option<usize> {
-    let limit = argument.iter().try_fold(0, |limit, &byte| {
-        let digit = char::from(byte).to_digit(10)? as usize;
-        Some(MAX_PAGE_LIMIT.min(limit * 10 + digit))
-    });
-    limit.filter(|&limit| limit > 0)
 }

@@ -24,6 +24,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 16;
 const MAX_PAGE_BYTES: usize = (1 << 20) + MAX_ENTRY_BYTES;
 /// Few pages have more entries than this, whatever their limit.
 const MAX_RESERVED_ENTRIES: usize = 1 << 15;
+/// About this many of the longest keys complete the last leaf of a listing.
+const LEAF_KEY_COUNT: usize = 128;
 
 /// The sizes of the recent results of one connection.
 pub(crate) struct SizeEstimate {
@@ -52,6 +54,9 @@ impl SizeEstimate {
             &Request::Scan { limit, .. } => {
                 (limit * self.entry_length.unwrap_or(MAX_ENTRY_BYTES)).min(MAX_PAGE_BYTES)
                     + limit.min(MAX_RESERVED_ENTRIES) * ENTRY_OVERHEAD_BYTES
+            }
+            &Request::ListKeys { min_count, .. } => {
+                (min_count + LEAF_KEY_COUNT) * (MAX_KEY_BYTES + ENTRY_OVERHEAD_BYTES)
             }
             _ => 0,
         };
@@ -100,7 +105,7 @@ pub(crate) fn measure_result(result: &OperationResult) -> usize {
         Ok(Response::Value(Some(value)) | Response::Written { previous: Some(value), .. }) => {
             COPY_COUNT * value.len()
         }
-        Ok(Response::Page { entries, .. }) => {
+        Ok(Response::Page { entries, .. } | Response::Keys { keys: entries, .. }) => {
             COPY_COUNT * (entries.get_byte_count() + entries.len() * ENTRY_OVERHEAD_BYTES)
         }
         Ok(Response::Batch(outcome)) => {

@@ -300,7 +300,9 @@ impl Scheduler {
                 key_hash = self.add_key(sequence, &write.key, true);
                 OperationKind::Write
             }
-            Request::Scan { range, .. } => {
+            Request::Scan { range, .. }
+            | Request::Count { range, .. }
+            | Request::ListKeys { range, .. } => {
                 self.add_range(PendingRange::new(sequence, range, false));
                 OperationKind::Scan
             }

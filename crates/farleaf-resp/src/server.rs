@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -11,6 +10,7 @@ use farleaf::{ConnectError, Options, Worker};
 use farleaf_fabric::Token;
 use farleaf_socket::{Acceptor, HttpServer, InboxSender, bind_listener, create_inbox};
 
+use crate::clients::ClientList;
 use crate::descriptors::get_connection_limit;
 use crate::event_loop::EventLoop;
 use crate::http::Endpoints;
@@ -84,7 +84,7 @@ pub enum StartError {
 pub(crate) struct Shared {
     pub(crate) options: ServerOptions,
     pub(crate) started_at: Instant,
-    next_client_id: AtomicI64,
+    pub(crate) clients: ClientList,
     /// Set before the first connection is accepted.
     max_connections: OnceLock<usize>,
     /// Each thread counts privately, and copies its counters here a few times per second.
@@ -94,10 +94,6 @@ pub(crate) struct Shared {
 impl Shared {
     pub(crate) fn get_max_connections(&self) -> usize {
         self.max_connections.get().copied().unwrap_or(self.options.max_connections)
-    }
-
-    pub(crate) fn allocate_client_id(&self) -> i64 {
-        self.next_client_id.fetch_add(1, Ordering::Relaxed)
     }
 
     pub(crate) fn publish_snapshot(&self, thread_index: usize, snapshot: Snapshot) {
@@ -141,7 +137,7 @@ impl Server {
         let shared = Arc::new(Shared {
             options,
             started_at: Instant::now(),
-            next_client_id: AtomicI64::new(1),
+            clients: ClientList::default(),
             max_connections: OnceLock::new(),
             snapshots: Mutex::new(vec![Arc::default(); thread_count]),
         });

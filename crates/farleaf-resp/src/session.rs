@@ -1,9 +1,13 @@
 //! The settings of one connection, and the commands that read or change them.
 
+use std::net::SocketAddr;
+use std::time::Instant;
+
 use farleaf_fabric::Token;
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
+use crate::clients::{ListedClient, parse_name};
 use crate::commands::{Command, LocalCommand, Quoted, Refusal, identify_command, is_keyword};
 use crate::encoder::{Encoder, Protocol};
 use crate::introspection::{COMPATIBLE_VERSION, write_commands, write_config, write_info};
@@ -11,13 +15,11 @@ use crate::parser::Arguments;
 use crate::server::Shared;
 use crate::transaction::{Transaction, TransactionState};
 
-const MAX_NAME_BYTES: usize = 1024;
-
 pub(crate) struct Session {
-    id: i64,
-    name: Vec<u8>,
+    client: ListedClient,
     pub(crate) protocol: Protocol,
-    pub(crate) is_authenticated: bool,
+    /// Since when the client has had to send the password, unless it has.
+    pub(crate) unauthenticated_since: Option<Instant>,
     transaction: TransactionState,
     /// `WATCH` was refused. The client may not have waited for that reply, so its next `EXEC` fails too.
     has_watched: bool,
@@ -27,12 +29,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(shared: &Shared) -> Self {
+    pub(crate) fn new(shared: &Shared, address: SocketAddr) -> Self {
         Self {
-            id: shared.allocate_client_id(),
-            name: Vec::new(),
+            client: shared.clients.add_client(address),
             protocol: Protocol::default(),
-            is_authenticated: shared.options.password.is_none(),
+            unauthenticated_since: shared.options.password.is_some().then(Instant::now),
             transaction: TransactionState::None,
             has_watched: false,
             has_sent_hello: false,
@@ -50,11 +51,11 @@ impl Session {
     /// Identifies the command in `arguments`, if this session may run it.
     #[inline]
     pub(crate) fn admit_command(&self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
-        use LocalCommand::{Auth, Discard, Exec, Hello, Quit};
+        use LocalCommand::{Auth, Discard, Exec, Hello, Quit, Reset};
         match identify_command(arguments) {
-            Ok(Command::Local(Quit)) => Ok(Command::Local(Quit)),
+            result @ Ok(Command::Local(Quit | Reset)) => result,
             result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction() => result,
-            _ if !self.is_authenticated => Err(Refusal::NotAuthenticated),
+            _ if self.unauthenticated_since.is_some() => Err(Refusal::NotAuthenticated),
             result @ Ok(Command::Local(Exec | Discard)) => result,
             _ if matches!(self.transaction, TransactionState::Aborted { .. }) => {
                 Err(Refusal::AbortedTransaction)
@@ -67,6 +68,14 @@ impl Session {
     #[inline]
     pub(crate) fn is_in_transaction(&self) -> bool {
         !matches!(self.transaction, TransactionState::None)
+    }
+
+    /// Returns whether `command` is added to a transaction instead of running.
+    #[inline]
+    pub(crate) fn queues_command(&self, command: Command) -> bool {
+        use LocalCommand::{Discard, Exec, Quit, Reset};
+        self.is_in_transaction()
+            && !matches!(command, Command::Local(Exec | Discard | Quit | Reset))
     }
 
     /// Returns the memory that the queued commands take.
@@ -157,7 +166,7 @@ impl Session {
                 encoder.write_status("OK");
             }
             (LocalCommand::Auth, _) => return Err(Refusal::WrongArity("auth")),
-            (LocalCommand::Info, _) => write_info(shared, &mut encoder),
+            (LocalCommand::Info, _) => write_info(arguments, shared, &mut encoder),
             (LocalCommand::Client, _) => self.run_client_command(arguments, &mut encoder)?,
             (LocalCommand::Command, _) => write_commands(arguments, &mut encoder)?,
             (LocalCommand::Config, _) => write_config(arguments, shared, &mut encoder)?,
@@ -165,6 +174,13 @@ impl Session {
                 return Err(Refusal::Invalid("DB index is out of range: SELECT accepts only 0"));
             }
             (LocalCommand::Select | LocalCommand::Quit, _) => encoder.write_status("OK"),
+            (LocalCommand::Reset, _) => {
+                self.set_protocol(Protocol::default());
+                self.client.with_record(|record| record.name.clear());
+                self.unauthenticated_since = shared.options.password.is_some().then(Instant::now);
+                (self.transaction, self.has_watched) = (TransactionState::None, false);
+                encoder.write_status("RESET");
+            }
             (LocalCommand::Multi, _) => {
                 self.transaction = TransactionState::Open(Box::default());
                 encoder.write_status("OK");
@@ -207,7 +223,7 @@ impl Session {
         {
             return Err(Refusal::WrongPassword);
         }
-        self.is_authenticated = true;
+        self.unauthenticated_since = None;
         Ok(())
     }
 
@@ -231,7 +247,7 @@ impl Session {
             if is_keyword(option, "AUTH") {
                 credentials = Some((take_operand()?, take_operand()?));
             } else if is_keyword(option, "SETNAME") {
-                name = Some(check_name(take_operand()?)?);
+                name = Some(parse_name(take_operand()?)?);
             } else {
                 return Err(Refusal::Invalid(
                     "syntax error: the options of HELLO are AUTH and SETNAME",
@@ -242,14 +258,20 @@ impl Session {
         if let Some((user, password)) = credentials {
             self.authenticate(user, password, shared)?;
         }
-        if !self.is_authenticated {
+        if self.unauthenticated_since.is_some() {
             return Err(Refusal::NotAuthenticated);
         }
         if let Some(name) = name {
-            name.clone_into(&mut self.name);
+            self.client.with_record(|record| record.name = name);
         }
-        (self.protocol, self.has_sent_hello) = (protocol, true);
+        self.set_protocol(protocol);
+        self.has_sent_hello = true;
         Ok(())
+    }
+
+    fn set_protocol(&mut self, protocol: Protocol) {
+        self.protocol = protocol;
+        self.client.with_record(|record| record.protocol = protocol);
     }
 
     fn write_hello(&self, encoder: &mut Encoder<'_>) {
@@ -259,7 +281,7 @@ impl Session {
         }
         encoder.write_integer(self.protocol as i64);
         encoder.write_bulk(b"id");
-        encoder.write_integer(self.id);
+        encoder.write_integer(self.client.id);
         for text in ["mode", "standalone", "role", "master", "modules"] {
             encoder.write_bulk(text.as_bytes());
         }
@@ -272,39 +294,40 @@ impl Session {
         encoder: &mut Encoder<'_>,
     ) -> Result<(), Refusal> {
         match (arguments.get(1).to_ascii_uppercase().as_slice(), arguments.len()) {
-            (b"ID", 2) => encoder.write_integer(self.id),
-            (b"GETNAME", 2) => {
-                encoder.write_optional_bulk(Some(&*self.name).filter(|name| !name.is_empty()))
-            }
+            (b"ID", 2) => encoder.write_integer(self.client.id),
+            (b"INFO", 2) => self.client.write_info(encoder),
+            (b"LIST", _) => self.client.write_list(arguments, encoder)?,
+            (b"GETNAME", 2) => self.client.with_record(|record| {
+                encoder
+                    .write_optional_bulk(Some(record.name.as_bytes()).filter(|it| !it.is_empty()));
+            }),
             (b"SETNAME", 3) => {
-                check_name(arguments.get(2))?.clone_into(&mut self.name);
+                let name = parse_name(arguments.get(2))?;
+                self.client.with_record(|record| record.name = name);
                 encoder.write_status("OK");
             }
             (b"SETINFO", 4) => {
-                if is_keyword(arguments.get(2), "LIB-NAME") {
-                    self.is_go_redis = Some(arguments.get(3).starts_with(b"go-redis"));
+                let (option, text) = (arguments.get(2), parse_name(arguments.get(3))?);
+                if is_keyword(option, "LIB-NAME") {
+                    self.is_go_redis = Some(text.starts_with("go-redis"));
+                    self.client.with_record(|record| record.library_name = text);
+                } else if is_keyword(option, "LIB-VER") {
+                    self.client.with_record(|record| record.library_version = text);
+                } else {
+                    return Err(Refusal::UnknownOption("CLIENT SETINFO", Quoted::new(option)));
                 }
                 encoder.write_status("OK");
             }
             (b"REPLY", 3) if !is_keyword(arguments.get(2), "ON") => {
                 return Err(Refusal::ReplySuppression);
             }
-            (b"ID" | b"GETNAME" | b"SETNAME" | b"SETINFO", _) => {
+            (b"ID" | b"INFO" | b"GETNAME" | b"SETNAME" | b"SETINFO", _) => {
                 return Err(Refusal::WrongArity("client"));
             }
             _ => return Err(Refusal::UnknownSubcommand("CLIENT", Quoted::new(arguments.get(1)))),
         }
         Ok(())
     }
-}
-
-fn check_name(name: &[u8]) -> Result<&[u8], Refusal> {
-    if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
-        return Err(Refusal::Invalid(
-            "a client name is at most 1024 printable characters without spaces",
-        ));
-    }
-    Ok(name)
 }
 
 /// Compares digests, so that the time reveals neither the content nor the length of `expected`.

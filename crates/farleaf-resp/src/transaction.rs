@@ -5,7 +5,7 @@ use farleaf::{
 };
 use rustc_hash::FxHashSet;
 
-use crate::commands::{Command, Quoted, Refusal};
+use crate::commands::{BatchCommand, Command, Quoted, Refusal};
 use crate::parser::Arguments;
 use crate::reply_format::{BatchReply, Source};
 use crate::requests::{check_key, check_value, create_key_request, parse_single_key};
@@ -45,13 +45,13 @@ impl Transaction {
                 }
                 Source::Keys(command, arguments.len() - 1)
             }
-            Command::MultiSet | Command::MultiSetAbsent => {
-                self.add_pairs(arguments, command == Command::MultiSetAbsent)?
+            Command::Batch(command) => {
+                self.add_pairs(arguments, command == BatchCommand::MultiSetAbsent)?
             }
-            Command::Range | Command::DeleteRange | Command::Local(_) => {
+            Command::Range(_) | Command::Local(_) => {
                 return Err(Refusal::NotInTransaction(Quoted::new(arguments.get(0))));
             }
-            _ => {
+            Command::Key(command) => {
                 let (request, source) = parse_single_key(command, arguments)?;
                 self.add_request(request)?;
                 source

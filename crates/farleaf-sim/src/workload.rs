@@ -143,7 +143,7 @@ impl Workload {
                 let mut keys = (0..8).map(|_| self.choose_known_key(partition));
                 keys.find(|key| (range.start.as_ref(), range.end.as_ref()).contains(key))?
             }
-            Request::Get(_) | Request::Scan { .. } => return None,
+            _ => return None,
         };
         if self.atomic_shape.is_protected(&key) {
             return Some(create_unit_change(key));

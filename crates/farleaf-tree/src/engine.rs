@@ -84,6 +84,7 @@ impl RunningSession {
             ids.for_each(|id| waiting.push_request(Lane::Read, id));
         }
         pending.take_resumed_writes().into_iter().for_each(|id| waiting.push_urgent_write(id));
+        pending.take_read_steps().into_iter().for_each(|id| waiting.push_request(Lane::Read, id));
         let accepts_writes = self.supervisor.accepts_writes()
             && !self.control.awaits_rejoins.get()
             && !self.layers.awaits_proxy.get();
@@ -413,7 +414,7 @@ impl Engine {
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
                 layers.flush_messages(context);
-                if pending.has_resumed_writes() {
+                if pending.has_unstarted_steps() {
                     context.waker().wake_by_ref();
                 }
                 if self.fabric.is_time_slice_expired() {

@@ -11,6 +11,7 @@
 //! | `Delegator`, `Responder` | The two sides of the mailbox protocol |
 //! | `Writer` | The route of a write, and the queue of each leaf |
 //! | `Reader` | Lookups and scans |
+//! | `enumeration` | Counts and listings of keys |
 //! | `batch` | Atomic batches, and the writes that they block |
 //! | `maintenance` | Loads, range deletes, compaction and repair |
 
@@ -28,6 +29,7 @@ use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{
     Balancer, Delegator, HolderMonitor, ProgressReporter, ProxySelector, Responder,
 };
+use crate::enumeration::Enumerator;
 use crate::format::node::ROOT;
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
@@ -60,6 +62,7 @@ pub(crate) struct Layers {
     structure: Rc<Structure>,
     responder: Rc<Responder>,
     writer: Rc<Writer>,
+    enumerator: Rc<Enumerator>,
     batch_owner: Rc<BatchOwner>,
     range_deleter: Rc<RangeDeleter>,
 }
@@ -136,6 +139,7 @@ impl Layers {
             context.spawner.spawn(Purpose::Hint.instrument(preload_cache(routes.clone())));
         }
         Rc::new(Self {
+            enumerator: Enumerator::new(routes.clone()),
             context,
             admission,
             delegator,
@@ -233,6 +237,11 @@ impl Layers {
                 let (span, is_reverse, limit) = (range.to_span(), *reverse, *limit);
                 drop(request);
                 self.reader.start_scan(id, span, is_reverse, limit);
+            }
+            Request::Count { .. } | Request::ListKeys { .. } => {
+                let copy = request.clone();
+                drop(request);
+                self.enumerator.start_request(id, copy);
             }
             Request::DeleteRange(range) => {
                 let span = range.to_span();

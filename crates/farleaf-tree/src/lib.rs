@@ -15,6 +15,7 @@ mod delay;
 mod delegation;
 mod engine;
 mod entries;
+mod enumeration;
 mod format;
 mod in_place;
 mod key;

@@ -65,8 +65,8 @@ impl LostRanges {
             Request::Batch(batch) => {
                 batch.get_operations().iter().any(|it| self.contains_key(it.get_key()))
             }
-            Request::Scan { .. } => false,
-            Request::DeleteRange(range) => {
+            Request::Scan { .. } | Request::ListKeys { .. } => false,
+            Request::Count { range, .. } | Request::DeleteRange(range) => {
                 range.to_span().is_some_and(|span| !self.find_overlapping(&span).is_empty())
             }
             Request::Load(entries) => entries.iter().any(|(key, _)| self.contains_key(key)),

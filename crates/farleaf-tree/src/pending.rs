@@ -4,7 +4,7 @@
 //! to that of its memory server, and is only counted here. One that needs anything else, such as another
 //! read, a timeout or a new session, is *attached* to the table first, and is then a request like any other.
 //!
-//! A *step* is a write that a task of the session runs for itself. Its result goes to that task, and it ends with it.
+//! A *step* is a write or a scan that a task of the session runs for itself. Its result goes to that task, and it ends with it.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::VecDeque;
@@ -45,12 +45,7 @@ pub(crate) enum Lane {
 impl Lane {
     #[inline]
     pub(crate) fn for_request(request: &Request) -> Self {
-        match request {
-            Request::Get(_) | Request::Scan { .. } => Self::Read,
-            Request::Write(_) | Request::Batch(_) | Request::DeleteRange(_) | Request::Load(_) => {
-                Self::Write
-            }
-        }
+        if request.is_read() { Self::Read } else { Self::Write }
     }
 
     #[inline]
@@ -123,6 +118,8 @@ struct State {
     steps: Slab<Step>,
     /// The new steps, and the writes that a batch no longer blocks. The engine starts them first.
     resumed_writes: Vec<RequestId>,
+    /// The new steps that are scans.
+    read_steps: Vec<RequestId>,
     next_serial: u32,
     arrival_count: u32,
     detached_count: usize,
@@ -298,21 +295,32 @@ impl PendingTable {
         write: Write,
         parent: Option<RequestId>,
     ) -> impl Future<Output = Result<Response, Error>> + use<> {
-        let (id, result) = self.add_step(write, parent);
+        let (id, result) = self.add_step(Request::Write(write), parent);
         id.inspect(|&id| self.resume_write(id));
         result
     }
 
-    /// As [`PendingTable::run_step`], but the caller starts it. It has no id if `parent` has failed already.
+    /// As [`PendingTable::run_step`], for a scan. It waits behind the other reads, and omits values in overflow nodes.
+    pub(crate) async fn run_read_step(
+        &self,
+        request: Request,
+        parent: RequestId,
+    ) -> Result<Response, Error> {
+        let (id, result) = self.add_step(request, Some(parent));
+        self.state.borrow_mut().read_steps.extend(id);
+        result.await
+    }
+
+    /// Adds a step that the caller starts. It has no id if `parent` has failed already.
     pub(crate) fn add_step(
         &self,
-        write: Write,
+        request: Request,
         parent: Option<RequestId>,
     ) -> (Option<RequestId>, impl Future<Output = Result<Response, Error>> + use<>) {
         let (state, (sender, receiver)) = (&mut *self.state.borrow_mut(), oneshot::channel());
         let id = parent.is_none_or(|parent| state.find(parent).is_some()).then(|| {
             let tag = state.steps.insert(Step { sender, parent }) as u64;
-            let id = state.insert(tag, Request::Write(write), [self.fabric.get_time(); 2]);
+            let id = state.insert(tag, request, [self.fabric.get_time(); 2]);
             state.find_mut(id).expect("id was inserted").is_step = true;
             id
         });
@@ -342,8 +350,14 @@ impl PendingTable {
     }
 
     #[inline]
-    pub(crate) fn has_resumed_writes(&self) -> bool {
-        !self.state.borrow().resumed_writes.is_empty()
+    pub(crate) fn has_unstarted_steps(&self) -> bool {
+        let state = self.state.borrow();
+        !state.resumed_writes.is_empty() || !state.read_steps.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn take_read_steps(&self) -> Vec<RequestId> {
+        std::mem::take(&mut self.state.borrow_mut().read_steps)
     }
 
     #[inline]
@@ -710,6 +724,7 @@ impl PendingTable {
         let mut state = self.state.borrow_mut();
         state.running_weights = [0; 2];
         state.resumed_writes.clear();
+        state.read_steps.clear();
         state.requests.values_mut().for_each(|pending| pending.running = None);
         [Lane::Read, Lane::Write].map(|lane| {
             let mut ids = state.list_ids(|pending| Lane::for_request(&pending.request) == lane);

@@ -21,8 +21,8 @@ use std::thread::{self, Thread};
 
 use crate::client::ExitWatcher;
 use crate::{
-    BatchOutcome, BulkLoadError, Bytes, ConnectError, Entries, Error, IntoKeyRange, Metrics,
-    Mismatch, Options, Request, Response, WriteBatch,
+    BatchOutcome, BulkLoadError, Bytes, ConnectError, Entries, Error, Grouping, IntoKeyRange,
+    Metrics, Mismatch, Options, Request, Response, WriteBatch,
 };
 
 /// A blocking [`Client`](crate::Client). It is cheap to clone, and threads can share it.
@@ -95,6 +95,10 @@ impl Client {
         fn bulk_load(entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>)
             -> Result<u64, BulkLoadError>;
         fn bulk_delete(range: impl IntoKeyRange) -> Result<u64, Error>;
+        fn trim(prefix: impl AsRef<[u8]>, grouping: Grouping, expired: impl IntoKeyRange)
+            -> Result<u64, Error>;
+        fn count(range: impl IntoKeyRange) -> Result<u64, Error>;
+        fn estimate_count(range: impl IntoKeyRange) -> Result<u64, Error>;
         fn execute(request: Request) -> Result<Response, Error>;
         fn get_metrics() -> Result<Vec<Metrics>, Error>;
         fn close() -> ();

@@ -41,7 +41,7 @@ pub mod testing;
 pub mod transport;
 mod worker;
 
-pub use client::{BulkLoadError, Client, Mismatch, Scan};
+pub use client::{BulkLoadError, Client, Grouping, Mismatch, Scan};
 pub use farleaf_fabric::{LinkStatistics, Purpose, PurposeTraffic, Traffic};
 pub use farleaf_membership::JoinError;
 pub use farleaf_tree::{

@@ -170,6 +170,7 @@ impl MockDriver {
                 map.extend(entries.iter().map(|(key, value)| (key.into(), value.into())));
                 Response::Loaded
             }
+            _ => unreachable!("no workload sends {request:?}"),
         })
     }
 }

@@ -154,7 +154,7 @@ impl Dialect for FarleafDialect {
                 let writes = self.writes.choose_queue(writes, SCANS_PER_CONNECTION);
                 writes.push_command(&arguments, (tag, Reply::Batch));
             }
-            Request::Load(_) => unreachable!("a pool is loaded through the library"),
+            _ => unreachable!("no workload sends {request:?} through RESP"),
         }
     }
 

@@ -252,7 +252,7 @@ impl Dialect for ValkeyDialect {
             }
             Request::Write(write) => self.encode_write(tag, write, queues),
             Request::Load(entries) => self.encode_load(tag, entries, queues),
-            Request::Batch(_) => unreachable!("workloads with batches refuse this driver"),
+            _ => unreachable!("workloads with {request:?} refuse this driver"),
         }
     }
 

@@ -261,6 +261,9 @@ pub(crate) struct ScanArguments {
     /// Print only the number of entries
     #[arg(long, conflicts_with = "keys_only")]
     count: bool,
+    /// Estimate that number from a sample, which takes milliseconds for any range
+    #[arg(long, requires = "count", conflicts_with = "limit")]
+    approx: bool,
     /// The number of workers that read a long scan in parallel
     #[arg(long, value_name = "N", default_value = "4")]
     threads: NonZeroUsize,
@@ -274,8 +277,13 @@ impl ScanArguments {
     pub(crate) fn run(self) -> Result<()> {
         let range = self.range.parse_range(&self.formats.key_format)?;
         let limit = self.limit.unwrap_or(usize::MAX);
-        let thread_count = if limit < MIN_PARALLEL_ENTRIES { 1 } else { self.threads.get() };
-        self.pool.run_with_threads(thread_count, |client| {
+        let is_short = limit < MIN_PARALLEL_ENTRIES || self.approx;
+        self.pool.run_with_threads(if is_short { 1 } else { self.threads.get() }, |client| {
+            if self.count && self.limit.is_none() {
+                let count =
+                    if self.approx { client.estimate_count(range) } else { client.count(range) };
+                return Ok(writeln!(io::stdout(), "{}", count?)?);
+            }
             let scan = client.scan(range).limit(limit);
             let mut scan = if self.reverse { scan.reverse() } else { scan };
             let mut output = io::stdout().lock();

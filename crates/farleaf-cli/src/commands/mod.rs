@@ -11,6 +11,7 @@ mod memory;
 mod recover;
 mod serve;
 mod status;
+mod trim;
 mod up;
 mod upgrade;
 
@@ -40,6 +41,8 @@ pub(crate) enum Command {
     Batch(batch::Arguments),
     /// Delete a key or a range, and print the number of keys deleted
     Delete(data::DeleteArguments),
+    /// Delete the keys with old timestamps from every group of keys, and print their number
+    Trim(trim::Arguments),
     /// Print the entries of a range in order, one per line
     Scan(data::ScanArguments),
     /// Show members, capacity, leases, redundancy and copy progress
@@ -88,6 +91,7 @@ impl Command {
             Self::Increment(arguments) => arguments.run()?,
             Self::Batch(arguments) => arguments.run()?,
             Self::Delete(arguments) => arguments.run()?,
+            Self::Trim(arguments) => arguments.run()?,
             Self::Scan(arguments) => arguments.run()?,
             Self::Status(arguments) => return arguments.run(),
             Self::Check(arguments) => return arguments.run(),

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use farleaf::keys;
 use farleaf_launcher::Process;
@@ -236,4 +237,53 @@ fn forced_torn_reads_show_no_torn_value() {
             assert!(values.iter().all(|value| value[..] == create_value(value[0])), "{values:?}");
         }
     });
+}
+
+#[test]
+fn scan_counts_and_estimates_a_range() {
+    let pool = Pool::start(3);
+    load_entries(&pool, 2000);
+    assert_eq!(pool.run(&["scan", "--count", "--prefix", "00001"]), "1000\n");
+    assert_eq!(pool.run(&["scan", "--count", "--limit", "7"]), "7\n");
+    assert_eq!(pool.run(&["scan", "--count", "--approx", "--from", "00000500"]), "1500\n");
+}
+
+#[test]
+fn trim_deletes_old_timestamps_in_each_format_and_none_of_a_larger_unit() {
+    let (pool, now) = (Pool::start(3), SystemTime::now());
+    let client = pool.connect_client();
+    for age_hours in [1, 47, 49, 1000] {
+        let time = now - Duration::from_hours(age_hours);
+        let time_ms = time.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        for depot in [7_u16, 300] {
+            client.put(keys::encode(&(b'b', depot, time_ms, 1_u8)), "").unwrap();
+            client.put(format!("d:{depot}:{time_ms}:1"), "").unwrap();
+            client.put(format!("i:{depot}:{}:1", humantime::format_rfc3339(time)), "").unwrap();
+        }
+    }
+    client.put("d:7:", "no timestamp").unwrap();
+    let create_trim = |words: &str| {
+        let mut command = pool.create_command(&["trim", "--older-than", "2d"]);
+        command.args(words.split(' '));
+        command
+    };
+    for (words, expected) in [
+        ("--prefix b --group-bytes 2 --timestamp us", "0\n"),
+        ("--prefix b --group-bytes 2 --timestamp s", "0\n"),
+        ("--prefix b --group-bytes 2 --timestamp ms", "4\n"),
+        ("--prefix d: --group-terminator : --timestamp decimal", "4\n"),
+        ("--prefix i:7: --group-bytes 0 --timestamp iso8601", "2\n"),
+    ] {
+        assert_eq!(create_trim(words).expect_success(), expected, "{words}");
+    }
+    create_trim("--timestamp ms").expect_failure(2, "--group-bytes");
+    create_trim("--prefix= --group-bytes 2 --timestamp ms").expect_failure(2, "--prefix is empty");
+    let mut command =
+        create_trim("--prefix i: --group-terminator : --timestamp iso8601 --every 10ms");
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert_eq!([(); 2].map(|()| lines.next().unwrap().unwrap()), ["2", "0"]);
+    kill_process(rustix::process::Pid::from_child(&child), Signal::TERM).unwrap();
+    assert!(child.wait().unwrap().success());
+    assert_eq!(client.count(..), Ok(13));
 }

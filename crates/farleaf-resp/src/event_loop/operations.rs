@@ -32,8 +32,8 @@ pub(super) fn create_submitter(
     connected_at: Instant,
     now: Instant,
 ) -> Submitter<impl FnMut(Submission, Request)> {
-    let submit = move |Submission { sequence, started_at, reserved_bytes }, request| {
-        let is_read = matches!(request, Request::Get(_) | Request::Scan { .. });
+    let submit = move |Submission { sequence, started_at, reserved_bytes }, request: Request| {
+        let is_read = request.is_read();
         let lane = match request.is_delete() {
             true => Lane::Delete,
             false if is_read => Lane::Read,

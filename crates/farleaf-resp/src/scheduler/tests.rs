@@ -115,7 +115,7 @@ fn execute_request(map: &mut BTreeMap<Bytes, Bytes>, request: &Request) -> Respo
         Request::DeleteRange(range) => {
             Response::Deleted(map.extract_if(.., |key, _| contains_key(range, key)).count() as u64)
         }
-        Request::Load(_) | Request::Batch(_) => unreachable!(),
+        _ => unreachable!(),
     }
 }
 
@@ -130,7 +130,7 @@ fn has_conflict(first: &Request, second: &Request) -> bool {
             (range.start.as_ref(), range.end.as_ref()).contains(&Bytes::from_slice(key))
         }
         Request::Batch(batch) => batch.get_operations().iter().any(|it| it.get_key()[..] == *key),
-        Request::Load(_) => unreachable!(),
+        _ => unreachable!(),
     };
     (is_write(first) || is_write(second))
         && KEYS.iter().any(|key| touches_key(first, key) && touches_key(second, key))

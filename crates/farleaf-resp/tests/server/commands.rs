@@ -124,3 +124,43 @@ fn the_largest_key_and_value_round_trip() {
     connection.set::<_, _, ()>(&key, &value).unwrap();
     assert!(connection.get::<_, Vec<u8>>(&key).unwrap() == value);
 }
+
+#[test]
+fn ranges_are_counted_after_the_earlier_writes_of_their_pipeline() {
+    let fixture = Fixture::start();
+    let mut client = fixture.connect();
+    client.send("MSET a 1 b 2 c 3\r\nCOUNTRANGE (a +\r\nDEL b\r\nDBSIZE\r\nSCAN 0\r\nGETDEL a\r\n");
+    let expected = ["+OK", ":2", ":1", ":2", r#"*["0" *["a" "c"]]"#, r#""1""#];
+    assert_eq!(expected.map(|_| client.receive_reply()), expected);
+    client.check_script(&[
+        ("COUNTRANGE - + approx", ":1"),
+        ("COUNTRANGE + -", ":0"),
+        ("COUNTRANGE - + EXACT", "-ERR syntax error: Farleaf does not support the option 'EXACT'"),
+        ("COUNTRANGE a +", "-ERR min and max must each be"),
+        (&format!("SCAN 0 MATCH {}", "k".repeat(257)), r#"*["0" *[]]"#),
+        (&format!("SCAN 0 MATCH {}", "*".repeat(1025)), "-ERR a pattern has at most 1024 bytes"),
+    ]);
+}
+
+#[test]
+fn another_server_continues_a_scan_and_a_prefix_limits_its_pages() {
+    let fixture = Fixture::start();
+    let client = farleaf::blocking::Client::connect(&fixture.cluster.get_options()).unwrap();
+    client.bulk_load((0..100_000).map(|index| (format!("key:{index:05}"), "value"))).unwrap();
+    let options = farleaf_resp::ServerOptions::new("127.0.0.1:0", fixture.cluster.get_options());
+    let other_server = farleaf_resp::Server::start(options).unwrap();
+    let (mut cursor, mut keys, mut page_count) = (0, Vec::new(), 0);
+    while cursor != 0 || page_count == 0 {
+        let address = [&fixture.server, &other_server][page_count % 2].get_address();
+        let client = redis::Client::open(format!("redis://{address}")).unwrap();
+        let mut command = redis::cmd("SCAN");
+        let (next_cursor, page): (u64, Vec<String>) =
+            (command.arg(cursor).arg("MATCH").arg("key:77*5"))
+                .query(&mut client.get_connection().unwrap())
+                .unwrap();
+        (cursor, page_count) = (next_cursor, page_count + 1);
+        keys.extend(page);
+    }
+    assert_eq!(keys, Vec::from_iter((77_005..78_000).step_by(10).map(|it| format!("key:{it}"))));
+    assert!((2..20).contains(&page_count), "page_count is {page_count}");
+}

@@ -73,3 +73,36 @@ fn listening_beyond_loopback_requires_a_password() {
     let error = Server::start(ServerOptions::new("0.0.0.0:0", options)).err().unwrap();
     assert!(error.to_string().contains("FARLEAF_PASSWORD"), "{error}");
 }
+
+#[test]
+fn reset_ends_the_transaction_and_the_login() {
+    let fixture = Fixture::start_with(|options| options.password = Token::new("secret"));
+    let mut client = fixture.connect();
+    client.run_command("HELLO 3 AUTH default secret SETNAME api");
+    client.check_script(&[
+        ("MULTI", "+OK"),
+        ("SET k v", "+QUEUED"),
+        ("RESET", "+RESET"),
+        ("EXEC", "-NOAUTH"),
+        ("AUTH secret", "+OK"),
+        ("EXEC", "-ERR EXEC without MULTI"),
+        ("GET k", "$-1"),
+        ("CLIENT GETNAME", "$-1"),
+    ]);
+}
+
+#[test]
+fn client_list_has_the_open_connections_of_every_thread() {
+    let fixture = Fixture::start_with(|it| it.client = it.client.clone().with_threads(2));
+    let mut clients = [0, 1, 2].map(|index| {
+        let mut client = fixture.connect();
+        client.check_script(&[(&format!("CLIENT SETNAME api-{index}"), "+OK")]);
+        client
+    });
+    let address = clients[1].0.get_ref().local_addr().unwrap();
+    let line = format!("id=2 addr={address} name=api-1 ");
+    assert!(clients[0].run_command("CLIENT LIST").contains(&line));
+    assert_eq!(clients[0].run_command("CLIENT LIST ID 3 9").matches("id=").count(), 1);
+    let mut first = clients.into_iter().next().unwrap();
+    wait_until(|| first.run_command("CLIENT LIST TYPE normal").matches("id=").count() == 1);
+}

@@ -13,6 +13,7 @@ use farleaf_tree::{
 };
 use fastrand::Rng;
 
+use crate::enumeration::count_entries;
 use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
 /// The entries of the batch of a [`Stage`], which are in different leaves.
@@ -133,6 +134,9 @@ fn readers_neither_wait_for_the_batch_of_a_paused_worker_nor_see_a_part_of_it() 
         let has_committed = get_value(cluster, *other, &create_key(INDEXES[1])).is_none();
         let Ok(Response::Page { entries, .. }) = scan else { panic!("{scan:?} answers a scan") };
         assert_eq!(entries.get_key(0), &create_key(INDEXES[2] - u64::from(!has_committed))[..]);
+        let range = KeyRange { start: Bound::Included(create_key(INDEXES[2])), ..ALL_KEYS };
+        assert_eq!(count_entries(cluster, *other, range, 0), (has_committed.into(), true));
+        assert_eq!(count_entries(cluster, *other, ALL_KEYS, 0), (INDEXES[2], true));
         assert!(cluster.network.get_time() - started_at < Duration::from_millis(50));
         cluster.network.set_host_paused(*owner, false);
         has_committed

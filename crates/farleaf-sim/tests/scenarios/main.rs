@@ -14,6 +14,7 @@ mod degraded;
 mod delegation;
 mod durability;
 mod empty_leaves;
+mod enumeration;
 mod failover;
 mod fencing;
 mod forecasts;

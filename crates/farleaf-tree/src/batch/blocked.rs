@@ -17,7 +17,7 @@ use crate::context::{Context, deref_to_context};
 use crate::format::envelope::Envelope;
 use crate::key::copy_bytes;
 use crate::pending::RequestId;
-use crate::request::{BatchId, BatchStep, Bytes, Condition, Error, Response, Write};
+use crate::request::{BatchId, BatchStep, Bytes, Condition, Error, Request, Response, Write};
 
 /// A write waits this long for the batch of a live lease, which leaves it as long again within the 2 s of a takeover.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -58,7 +58,7 @@ impl BlockedWrites {
         parent: RequestId,
     ) -> Result<Response, Error> {
         let is_blocked = self.queues.borrow().contains_key(&prepare.key);
-        let (id, result) = self.worker.pending.add_step(prepare, Some(parent));
+        let (id, result) = self.worker.pending.add_step(Request::Write(prepare), Some(parent));
         id.inspect(|&id| {
             if is_blocked { self.add_write(id) } else { self.worker.pending.resume_write(id) }
         });

@@ -111,8 +111,11 @@ impl Reader {
             return complete_page(&self.context, id, Entries::default(), true, 0);
         };
         let now = self.context.fabric.get_time();
-        self.scheduler
-            .stage_operation(|| Job::Scan(Scan::new(id, Page::new(span, is_reverse, limit), now)));
+        let pending = &self.context.worker.pending;
+        let omits_large_values = pending.has_steps() && pending.is_step(id);
+        self.scheduler.stage_operation(|| {
+            Job::Scan(Scan::new(id, Page::new(span, is_reverse, limit, omits_large_values), now))
+        });
     }
 
     /// Posts the first read of the lookups and scans that were started since the last call.

@@ -12,7 +12,7 @@ use futures::future::{Either, join_all, select};
 use super::envelope::EnvelopeReader;
 use super::locator::Locator;
 use super::operation::{Job, ReadOperation, Step, ValueRequest};
-use super::page::MAX_PAGE_BYTES;
+use super::page::{MAX_PAGE_BYTES, needs_read};
 use super::plan::restart_operation;
 use super::scan::complete_page;
 use crate::entries::{Entries, OwnedValue, StoredValue};
@@ -59,7 +59,8 @@ impl OverflowReader {
         }
         let (key, mut entries) = (copy_bytes(operation.job.get_probe().key), Entries::default());
         entries.push_stored(&[], &key, StoredValue { bytes: reference, is_reference: true });
-        let Some(value) = self.read_values(&entries, &mut operation.value_request).await.pop()
+        let Some(value) =
+            self.read_values(&entries, false, &mut operation.value_request).await.pop()
         else {
             return self.retry_read(operation, key);
         };
@@ -83,7 +84,7 @@ impl OverflowReader {
         if !pending.is_pending(scan.id) {
             return Step::Finish;
         }
-        let values = self.read_values(&page.entries, value_request).await;
+        let values = self.read_values(&page.entries, page.omits_large_values, value_request).await;
         let (mut entries, mut read_count) = (Entries::default(), 0);
         for value in values.iter().map_while(|value| value.as_ref().ok()) {
             value.iter().for_each(|value| entries.push(page.entries.get_key(read_count), value));
@@ -133,9 +134,10 @@ impl OverflowReader {
     async fn read_values(
         &self,
         entries: &Entries,
+        omits_large_values: bool,
         request: &mut Option<Box<ValueRequest>>,
     ) -> Vec<ValueResult> {
-        let read = pin!(self.resolve_references(entries));
+        let read = pin!(self.resolve_references(entries, omits_large_values));
         let Some(mut pending) = request.take().filter(|it| it.key[..] == *entries.get_key(0))
         else {
             return read.await;
@@ -150,7 +152,11 @@ impl OverflowReader {
         }
     }
 
-    async fn resolve_references(&self, entries: &Entries) -> Vec<ValueResult> {
+    async fn resolve_references(
+        &self,
+        entries: &Entries,
+        omits_large_values: bool,
+    ) -> Vec<ValueResult> {
         let mut page_bytes = 0;
         let fits = |(_, value): &(&[u8], StoredValue<'_>)| {
             let was_full = page_bytes >= MAX_PAGE_BYTES;
@@ -160,7 +166,10 @@ impl OverflowReader {
         let read_value = async |(key, value)| {
             Some((key, self.envelopes.read_full_value(key, OwnedValue::from_stored(value)).await?))
         };
-        let stored_values = entries.iterate_stored(0..entries.len()).take_while(fits);
+        let stored_values = entries.iterate_stored(0..entries.len()).map(|(key, value)| {
+            (key, StoredValue { is_reference: needs_read(value, omits_large_values), ..value })
+        });
+        let stored_values = stored_values.take_while(fits);
         let values = join_all(stored_values.map(read_value)).await;
         self.envelopes.resolve_values(values.into_iter().map_while(|it| it).collect()).await
     }

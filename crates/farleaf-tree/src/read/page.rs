@@ -4,7 +4,7 @@
 //! block's far fence. So it can neither miss nor repeat a key, whatever splits and merges meanwhile.
 
 use super::plan::Demand;
-use crate::entries::Entries;
+use crate::entries::{Entries, StoredValue};
 use crate::format::block::Block;
 use crate::format::block_chain::BlockChain;
 use crate::format::overflow::decode_reference;
@@ -29,6 +29,8 @@ pub(super) struct Page {
     pub(super) is_reverse: bool,
     pub(super) is_exhausted: bool,
     limit: usize,
+    /// Plain values in overflow nodes are not read, and other bytes take their place.
+    pub(super) omits_large_values: bool,
     pub(super) entries: Entries,
     /// Size of the references and envelopes in `entries`, and of their overflow values.
     pub(super) overflow_bytes: usize,
@@ -42,14 +44,25 @@ fn get_far_end(span: &Span, is_reverse: bool) -> Probe<'_> {
     if is_reverse { Probe::at(&span.low) } else { Probe::below(&span.high) }
 }
 
+/// Returns whether `value` is an envelope, or is in overflow nodes that a page reads.
+pub(super) fn needs_read(value: StoredValue<'_>, omits_large_values: bool) -> bool {
+    if omits_large_values { value.is_envelope() } else { value.is_reference }
+}
+
 impl Page {
     #[inline]
-    pub(super) fn new(span: Span, is_reverse: bool, limit: usize) -> Self {
+    pub(super) fn new(
+        span: Span,
+        is_reverse: bool,
+        limit: usize,
+        omits_large_values: bool,
+    ) -> Self {
         Self {
             span,
             is_reverse,
             is_exhausted: false,
             limit,
+            omits_large_values,
             entries: Entries::default(),
             overflow_bytes: 0,
             empty_block_count: 0,
@@ -174,7 +187,7 @@ impl Page {
     #[cold]
     fn count_overflow_bytes(&mut self, first_index: usize) {
         let values = (first_index..self.entries.len()).map(|index| self.entries.get_stored(index));
-        let references = values.filter(|value| value.is_reference);
+        let references = values.filter(|&value| needs_read(value, self.omits_large_values));
         self.overflow_bytes += references
             .map(|value| value.bytes.len() + decode_reference(value.bytes).0)
             .sum::<usize>();
@@ -193,7 +206,7 @@ impl Page {
             true => span.high = join_key(entries.get_key(0), &[0]),
             false => span.low = copy_bytes(entries.get_key(0)),
         }
-        *self = Self::new(span, self.is_reverse, self.limit);
+        *self = Self::new(span, self.is_reverse, self.limit, self.omits_large_values);
     }
 
     /// Drops the entries, and moves the cursor past the first `count`. Returns whether any key is left in the span.
@@ -209,7 +222,7 @@ impl Page {
                 !Probe::at(&span.low).is_after(&span.high)
             }
         };
-        *self = Self::new(span, self.is_reverse, self.limit);
+        *self = Self::new(span, self.is_reverse, self.limit, self.omits_large_values);
         has_rest
     }
 }

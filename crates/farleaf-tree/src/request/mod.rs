@@ -40,6 +40,14 @@ impl Span {
         Probe::below(&self.high).is_after(&other.high)
     }
 
+    /// Returns the parts below and from `fence`, unless one would be empty.
+    pub(crate) fn split_at(&self, fence: Bytes) -> Option<(Self, Self)> {
+        (fence > self.low && !Probe::at(&fence).is_after(&self.high)).then(|| {
+            let below = Self { low: self.low.clone(), high: fence.clone() };
+            (below, Self { low: fence, high: self.high.clone() })
+        })
+    }
+
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         !Probe::at(&self.low).is_after(&other.high) && !Probe::at(&other.low).is_after(&self.high)
     }
@@ -89,6 +97,27 @@ pub enum Request {
         /// after a quarter of the timeout.
         limit: usize,
     },
+    /// Counts the entries of a range, as a scan would return them. The response is [`Response::Count`]. The timeout
+    /// applies to each step, so a large range can take longer.
+    Count {
+        /// The keys to count.
+        range: KeyRange,
+        /// A range that has more than about this many entries is estimated from 64 of its leaves. With
+        /// `u64::MAX` every count is exact.
+        exact_limit: u64,
+    },
+    /// Reads the next keys of a range in ascending order, up to the end of a leaf. The response is [`Response::Keys`].
+    ///
+    /// Any worker can continue from the cursor of another, at any later time. If deletes have freed the leaf that the
+    /// cursor names, the listing starts again, so keys can repeat. [`Request::Scan`] has neither drawback.
+    ListKeys {
+        /// The keys to list, which must be the same for all pages.
+        range: KeyRange,
+        /// 0, or the cursor of the previous response.
+        cursor: u64,
+        /// The number of keys after which the page ends with its leaf, at least 1. It also ends as that of a scan does.
+        min_count: usize,
+    },
     /// Deletes a range, not atomically. The response is [`Response::Deleted`]. The timeout applies
     /// to each step, so a large range can take longer. It stops if it is cancelled.
     DeleteRange(KeyRange),
@@ -98,6 +127,15 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns whether the request changes nothing, whatever its result.
+    #[inline]
+    pub fn is_read(&self) -> bool {
+        matches!(
+            self,
+            Self::Get(_) | Self::Scan { .. } | Self::Count { .. } | Self::ListKeys { .. }
+        )
+    }
+
     /// Returns whether the request can only remove entries.
     #[inline]
     pub fn is_delete(&self) -> bool {
@@ -119,8 +157,13 @@ impl Request {
             Self::Get(key) => check_key(key),
             Self::Write(write) => write.validate(),
             Self::Batch(batch) => batch.validate(),
-            Self::Scan { limit: 0, .. } => Err(Error::InvalidRequest("the limit of a scan is 0")),
-            Self::Scan { range, .. } | Self::DeleteRange(range) => range.validate(),
+            Self::Scan { limit: 0, .. } | Self::ListKeys { min_count: 0, .. } => {
+                Err(Error::InvalidRequest("the limit of a scan is 0"))
+            }
+            Self::Scan { range, .. }
+            | Self::Count { range, .. }
+            | Self::ListKeys { range, .. }
+            | Self::DeleteRange(range) => range.validate(),
             Self::Load(entries) => {
                 let (mut previous_key, mut is_sorted) = (None, true);
                 for (key, value) in entries.iter() {

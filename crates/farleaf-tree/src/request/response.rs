@@ -30,6 +30,20 @@ pub enum Response {
         /// the scan continues after its last key.
         is_last: bool,
     },
+    /// The number of entries in a range.
+    Count {
+        /// The number or its estimate.
+        count: u64,
+        /// Whether every entry was counted.
+        is_exact: bool,
+    },
+    /// One page of a listing.
+    Keys {
+        /// The keys, each with an empty value.
+        keys: Entries,
+        /// The cursor of the next page, or 0 if there is none.
+        cursor: u64,
+    },
     /// The number of keys deleted.
     Deleted(u64),
     /// Every entry is stored.

@@ -9,16 +9,16 @@ use super::Routes;
 use crate::key::Probe;
 use crate::request::{Bytes, Span};
 
-/// Sends the result of [`list_fences`], or drops `sender` at the timeout.
+/// Sends the first fences inside `span` that separate two parents of leaves, or drops `sender` at the timeout.
 pub(crate) async fn send_fences(
     routes: Rc<Routes>,
     span: Span,
     is_reverse: bool,
     sender: oneshot::Sender<Vec<Bytes>>,
 ) {
-    let mut listing = pin!(list_fences(&routes, span, is_reverse));
+    let mut listing = pin!(list_fences(&routes, 2, &span, is_reverse));
     match routes.fabric.run_with_timeout(routes.worker.options.timeout, &mut listing).await {
-        Some(fences) => _ = sender.send(fences),
+        Some(fences) => _ = sender.send(fences.unwrap_or_default()),
         // A descent may be repairing a node, and a commit must not be cancelled.
         None => {
             drop(sender);
@@ -27,19 +27,24 @@ pub(crate) async fn send_fences(
     }
 }
 
-/// Returns the first fences inside `span` that separate two parents of leaves, in scan order.
-/// They come from one node at level 2 and are only hints, so a failed read gives none.
-async fn list_fences(routes: &Rc<Routes>, span: Span, is_reverse: bool) -> Vec<Bytes> {
+/// Returns the fences inside `span` of its first node at `level`, in scan order. They are only hints. Returns
+/// `None` if that node is being changed.
+pub(crate) async fn list_fences(
+    routes: &Rc<Routes>,
+    level: u8,
+    span: &Span,
+    is_reverse: bool,
+) -> Option<Vec<Bytes>> {
     let probe = if is_reverse { Probe::below(&span.high) } else { Probe::at(&span.low) };
-    let Some(route) = routes.descend(2, probe, true, &mut 0).await else {
-        return Vec::new();
+    let Some(route) = routes.descend(level, probe, true, &mut 0).await else {
+        return Some(Vec::new());
     };
-    let node = routes.read_node(route.child.pointer).await.unwrap_or_default();
+    let node = routes.read_node(route.child.pointer).await?;
     let is_inside = |fence: &&[u8]| **fence > *span.low && !Probe::at(fence).is_after(&span.high);
     let fences = node.entries.iter().map(|(fence, _)| fence).chain([&node.high[..]]);
     let mut fences: Vec<_> = fences.filter(is_inside).map(Bytes::from_slice).collect();
     if is_reverse {
         fences.reverse();
     }
-    fences
+    Some(fences)
 }

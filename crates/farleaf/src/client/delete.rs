@@ -6,32 +6,20 @@ use farleaf_tree::{Cause, Error, KeyRange, Request, Response};
 use futures::future::join_all;
 
 use super::Client;
-use super::calls::wait_for_outcome;
+use super::calls::Call;
 use super::partition::cut_at_key;
+use super::thread::ThreadGroup;
 use crate::IntoKeyRange;
 
 impl Client {
     /// As [`Client::delete_range`], and divides a large range among the worker threads. That takes a
     /// few more round trips, and pays from about 100,000 entries on.
     pub async fn bulk_delete(&self, range: impl IntoKeyRange) -> Result<u64, Error> {
-        let (call, mut key_count) = (self.start_call()?, 0);
+        let mut deletes = RangeDeletes::start(self)?;
         for parts in self.plan_rounds(range.into_key_range()).await {
-            let replies = (parts.into_iter().enumerate())
-                .map(|(index, part)| call.submit_batch(index, vec![Request::DeleteRange(part)]))
-                .map(wait_for_outcome);
-            let mut errors = Vec::new();
-            for outcome in join_all(replies).await {
-                match outcome {
-                    Ok(Response::Deleted(count)) => key_count += count,
-                    Ok(_) => unreachable!("the response to a range delete is Response::Deleted"),
-                    Err(error) => errors.push(error),
-                }
-            }
-            if let Some(error) = errors.into_iter().max_by_key(Error::may_have_applied) {
-                return Err(if key_count > 0 { mark_incomplete(error) } else { error });
-            }
+            deletes.delete_ranges(parts).await?;
         }
-        Ok(key_count)
+        Ok(deletes.key_count)
     }
 
     /// Divides `rest` into rounds of about one part per thread, in ascending order.
@@ -39,7 +27,7 @@ impl Client {
     /// The plan is complete before the first delete, so new keys add no round. It is made from the end
     /// of the range, since ascending inserts add fences ahead of an ascending listing. The timeout
     /// bounds it against descending inserts.
-    async fn plan_rounds(&self, mut rest: KeyRange) -> Vec<Vec<KeyRange>> {
+    pub(super) async fn plan_rounds(&self, mut rest: KeyRange) -> Vec<Vec<KeyRange>> {
         let (threads, started_at) = (self.get_inboxes(), Instant::now());
         let mut rounds = Vec::new();
         while started_at.elapsed() < self.0.threads.options.engine.timeout {
@@ -58,13 +46,52 @@ impl Client {
     }
 }
 
-/// Returns the error of a delete whose other parts have deleted keys.
-fn mark_incomplete(error: Error) -> Error {
-    match error {
-        Error::NotApplied(cause) => Error::Incomplete(cause),
-        Error::PoolFull => Error::Incomplete(Cause::PoolFull),
-        Error::DataLost => Error::Incomplete(Cause::DataLost),
-        Error::PoolLost => Error::Incomplete(Cause::PoolLost),
-        error => error,
+/// One call that deletes several ranges.
+pub(super) struct RangeDeletes<'a> {
+    pub(super) call: Call<&'a ThreadGroup>,
+    thread_count: usize,
+    /// The keys that it has deleted.
+    pub(super) key_count: u64,
+}
+
+impl<'a> RangeDeletes<'a> {
+    pub(super) fn start(client: &'a Client) -> Result<Self, Error> {
+        Ok(Self {
+            call: client.start_call()?,
+            thread_count: client.get_inboxes().len(),
+            key_count: 0,
+        })
+    }
+
+    /// Deletes `ranges` in parallel. Each thread takes consecutive ones, which may share their leaves.
+    pub(super) async fn delete_ranges(&mut self, ranges: Vec<KeyRange>) -> Result<(), Error> {
+        let groups = ranges.chunks(ranges.len().div_ceil(self.thread_count).max(1));
+        let replies = groups.enumerate().map(|(index, group)| {
+            self.call.submit_batch(index, group.iter().cloned().map(Request::DeleteRange).collect())
+        });
+        let (replies, mut errors) = (join_all(replies).await, Vec::new());
+        for outcome in
+            replies.into_iter().flat_map(|it| it.unwrap_or_else(|error| vec![Err(error)]))
+        {
+            match outcome {
+                Ok(Response::Deleted(count)) => self.key_count += count,
+                Ok(_) => unreachable!("the response to a range delete is Response::Deleted"),
+                Err(error) => errors.push(error),
+            }
+        }
+        let error = errors.into_iter().max_by_key(Error::may_have_applied);
+        error.map_or(Ok(()), |error| Err(self.convert_error(error)))
+    }
+
+    /// Returns the error of the call after that of one request.
+    pub(super) fn convert_error(&self, error: Error) -> Error {
+        match error {
+            _ if self.key_count == 0 => error,
+            Error::NotApplied(cause) => Error::Incomplete(cause),
+            Error::PoolFull => Error::Incomplete(Cause::PoolFull),
+            Error::DataLost => Error::Incomplete(Cause::DataLost),
+            Error::PoolLost => Error::Incomplete(Cause::PoolLost),
+            error => error,
+        }
     }
 }

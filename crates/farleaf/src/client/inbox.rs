@@ -13,7 +13,7 @@ use farleaf_tree::{Bytes, Cause, Error, KeyRange, Request};
 use futures::FutureExt;
 use futures::channel::oneshot::{self, Receiver, Sender};
 
-use super::lane::{Lane, Outcome, SlotIndex, Ticket, create_exit_error, is_read_only};
+use super::lane::{Lane, Outcome, SlotIndex, Ticket, create_exit_error};
 use crate::Metrics;
 use crate::transport::WorkerWaker;
 
@@ -108,7 +108,7 @@ impl Inbox {
 
     /// Submits `requests`, which must not be empty, as one message.
     pub(super) fn submit_batch(&self, requests: Vec<Request>) -> Reply<Vec<Outcome>> {
-        let is_read_only = requests.iter().all(is_read_only);
+        let is_read_only = requests.iter().all(Request::is_read);
         self.send_message(requests.len(), is_read_only, |sender| Message::Batch(requests, sender))
     }
 

@@ -67,11 +67,6 @@ impl Slot {
     }
 }
 
-#[inline]
-pub(super) fn is_read_only(request: &Request) -> bool {
-    matches!(request, Request::Get(_) | Request::Scan { .. })
-}
-
 /// Returns the error of a request whose worker has exited without an outcome for it.
 pub(super) fn create_exit_error(is_read_only: bool) -> Error {
     if is_read_only {
@@ -104,7 +99,7 @@ impl Lane {
             let cause = if state.is_closed { Cause::Closed } else { Cause::Overloaded };
             return Err(Error::NotApplied(cause));
         }
-        let slot = Slot::Pending { waker, is_read_only: is_read_only(&request) };
+        let slot = Slot::Pending { waker, is_read_only: request.is_read() };
         let index = state.slots.insert(slot) as SlotIndex;
         state.requests.push((index, request));
         // The worker has read this buffer last. An element is at most two cache lines long.

@@ -2,6 +2,7 @@
 
 mod batch;
 mod calls;
+mod count;
 mod delete;
 mod inbox;
 mod lane;
@@ -11,6 +12,7 @@ mod saturation;
 mod scan;
 mod thread;
 mod throughput;
+mod trim;
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -31,6 +33,7 @@ pub use self::load::BulkLoadError;
 pub(crate) use self::load::ChunkLoader;
 pub use self::scan::Scan;
 use self::thread::ThreadGroup;
+pub use self::trim::Grouping;
 use crate::{ConnectError, IntoKeyRange, Metrics, Options, keys};
 
 /// A calling thread sends this many consecutive requests to one worker, which can then batch them.

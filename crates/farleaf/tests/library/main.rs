@@ -9,6 +9,7 @@ mod dns;
 mod lifecycle;
 mod long_computations;
 mod model;
+mod ranges;
 mod restore_space;
 mod slow_links;
 mod space;

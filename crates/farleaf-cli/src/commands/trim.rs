@@ -1,0 +1,151 @@
+//! `farleaf trim`
+
+use std::ffi::OsString;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use farleaf::{Error, Grouping, blocking};
+
+use super::data::add_outcome;
+use crate::arguments::{UsageError, parse_duration};
+use crate::encoding::{Encoding, KeyFormat};
+use crate::output::print_outcome;
+use crate::pool::PoolArguments;
+use crate::signals::StopSignals;
+
+/// The Unix time in September 2001 that first has 10 digits. No earlier timestamp expires, so a --timestamp with
+/// too small a unit deletes nothing instead of everything.
+const EARLIEST_TIME: Duration = Duration::from_secs(1_000_000_000);
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum TimestampFormat {
+    /// Unix time in seconds, as a big-endian u64
+    #[value(name = "s")]
+    Seconds,
+    /// The same in milliseconds
+    #[value(name = "ms")]
+    Milliseconds,
+    /// The same in microseconds
+    #[value(name = "us")]
+    Microseconds,
+    /// The same in nanoseconds
+    #[value(name = "ns")]
+    Nanoseconds,
+    /// Unix time in any of those units, as decimal text without leading zeros
+    Decimal,
+    /// UTC as text, such as 2026-01-31T23:59:59
+    Iso8601,
+}
+
+impl TimestampFormat {
+    fn encode_time(self, unix_time: Duration) -> Vec<u8> {
+        let encode_integer = |value: u128| (value as u64).to_be_bytes().to_vec();
+        match self {
+            Self::Seconds => encode_integer(unix_time.as_secs().into()),
+            Self::Milliseconds => encode_integer(unix_time.as_millis()),
+            Self::Microseconds => encode_integer(unix_time.as_micros()),
+            Self::Nanoseconds => encode_integer(unix_time.as_nanos()),
+            Self::Decimal => unix_time.as_secs().to_string().into_bytes(),
+            Self::Iso8601 => {
+                let text = humantime::format_rfc3339_seconds(UNIX_EPOCH + unix_time).to_string();
+                text.trim_end_matches('Z').into()
+            }
+        }
+    }
+}
+
+#[derive(Debug, Args)]
+#[command(
+    after_help = "A key consists of the prefix, the name of its group, its timestamp, and any further bytes."
+)]
+#[command(group = clap::ArgGroup::new("grouping").required(true))]
+pub(crate) struct Arguments {
+    /// Only keys that start with PREFIX, such as the leading fields of a tuple
+    #[arg(long)]
+    prefix: Option<OsString>,
+    /// The name of a group has N bytes. With 0, the timestamp follows the prefix.
+    #[arg(long, value_name = "N", group = "grouping")]
+    group_bytes: Option<usize>,
+    /// The name of a group ends with TEXT, such as : or, for a str field of a tuple, \x00\x00
+    #[arg(long, value_name = "TEXT", group = "grouping")]
+    group_terminator: Option<OsString>,
+    /// How timestamps are stored
+    #[arg(long, value_name = "FORMAT", ignore_case = true)]
+    timestamp: TimestampFormat,
+    /// Delete the keys whose timestamps are more than DURATION ago, such as 30d
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    older_than: Duration,
+    /// Repeat after each INTERVAL until SIGINT or SIGTERM, also after a failure
+    #[arg(long, value_name = "INTERVAL", value_parser = parse_duration)]
+    every: Option<Duration>,
+    /// The number of workers that delete in parallel
+    #[arg(long, value_name = "N", default_value = "4")]
+    threads: NonZeroUsize,
+    /// The format of PREFIX: text, hex, or a tuple with its field types, such as tuple:u16,u64,str
+    #[arg(long, env = "FARLEAF_KEY_FORMAT", value_name = "FORMAT", default_value = "text")]
+    key_format: KeyFormat,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl Arguments {
+    pub(crate) fn run(self) -> Result<()> {
+        self.trim_keys().map_err(add_outcome)
+    }
+
+    fn trim_keys(self) -> Result<()> {
+        let (prefix, grouping) = (self.parse_prefix()?, self.parse_grouping()?);
+        let trim_once = |client: &blocking::Client| {
+            client.trim(&prefix, grouping.clone(), self.get_expired_range()).map(print_outcome)
+        };
+        self.pool.run_with_threads(self.threads.get(), |client| {
+            let Some(interval) = self.every else { return Ok(trim_once(client)?) };
+            let mut signals = StopSignals::register()?;
+            loop {
+                match trim_once(client) {
+                    Ok(()) => {}
+                    Err(error @ (Error::PoolLost | Error::KeyTooLarge(_))) => {
+                        return Err(error.into());
+                    }
+                    Err(error) => {
+                        tracing::warn!("the trim has failed and will be repeated: {error}")
+                    }
+                }
+                if signals.wait_with_timeout(interval) {
+                    return Ok(());
+                }
+            }
+        })
+    }
+
+    fn parse_prefix(&self) -> Result<Vec<u8>, UsageError> {
+        let Some(text) = &self.prefix else { return Ok(Vec::new()) };
+        let prefix = self.key_format.parse_key(text)?;
+        // An unset shell variable must not widen a delete.
+        match prefix.is_empty() || self.key_format.has_empty_field(text) {
+            true => Err(UsageError(
+                "--prefix is empty or has an empty field; leave it out for all keys".into(),
+            )),
+            false => Ok(prefix.into_vec()),
+        }
+    }
+
+    fn parse_grouping(&self) -> Result<Grouping, UsageError> {
+        let Some(text) = &self.group_terminator else {
+            return Ok(Grouping::Length(self.group_bytes.expect("the grouping is required")));
+        };
+        match KeyFormat::Plain(Encoding::Text).parse_key(text)? {
+            bytes if bytes.is_empty() => Err(UsageError("--group-terminator is empty".into())),
+            bytes => Ok(Grouping::Terminator(bytes.into_vec())),
+        }
+    }
+
+    fn get_expired_range(&self) -> Range<Vec<u8>> {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let cutoff = now.saturating_sub(self.older_than).max(EARLIEST_TIME);
+        self.timestamp.encode_time(EARLIEST_TIME)..self.timestamp.encode_time(cutoff)
+    }
+}

@@ -1,0 +1,178 @@
+//! Counts and listings of keys: their answers while the tree changes, and their costs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
+use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use farleaf_tree::{Bytes, Entries, KeyRange, Request, Response};
+use fastrand::Rng;
+
+use crate::support::{create_key, create_options, create_range, execute_all, load_entries};
+
+/// Returns the count, and whether it is exact.
+pub fn count_entries(
+    cluster: &mut Cluster,
+    worker: HostId,
+    range: KeyRange,
+    exact_limit: u64,
+) -> (u64, bool) {
+    match cluster.execute(worker, Request::Count { range, exact_limit }) {
+        Ok(Response::Count { count, is_exact }) => (count, is_exact),
+        result => panic!("{result:?} answers a count"),
+    }
+}
+
+fn list_keys(
+    cluster: &mut Cluster,
+    worker: HostId,
+    range: KeyRange,
+    cursor: u64,
+) -> (Vec<Bytes>, u64) {
+    match cluster.execute(worker, Request::ListKeys { range, cursor, min_count: 10 }) {
+        Ok(Response::Keys { keys, cursor }) => {
+            (keys.iter().map(|it| it.0.into()).collect(), cursor)
+        }
+        result => panic!("{result:?} answers a listing"),
+    }
+}
+
+/// Returns the result of `action`, and the verbs that `worker` has needed for it.
+fn count_verbs<T>(
+    cluster: &mut Cluster,
+    worker: HostId,
+    action: impl FnOnce(&mut Cluster) -> T,
+) -> (T, u64) {
+    let initial_count = cluster.network.get_executed_verb_count(worker);
+    (action(cluster), cluster.network.get_executed_verb_count(worker) - initial_count)
+}
+
+#[test]
+fn a_count_has_every_stable_key_once_while_leaves_split_and_merge() {
+    let (mut cluster, mut random) =
+        (Cluster::new(1, create_options(Some(8), 32)), Rng::with_seed(1));
+    let [reader, writer] = [(); 2].map(|()| cluster.connect_worker());
+    load_entries(&mut cluster, writer, 0..5000);
+    for _ in 0..12 {
+        let (start, end) = (random.u64(..2000), random.u64(2000..5000));
+        let index = random.u64(start..end);
+        let keys = Vec::from_iter((0..40).map(|it| [&create_key(index)[..], &[it]].concat()));
+        for is_delete in [false, true] {
+            let create_write =
+                |key: &Vec<u8>| if is_delete { create_delete(key) } else { create_put(key, b"") };
+            let tags =
+                Vec::from_iter(keys.iter().map(|key| cluster.submit(writer, create_write(key))));
+            let (count, _) =
+                count_entries(&mut cluster, reader, create_range(start..end), u64::MAX);
+            assert!((end - start..=end - start + 40).contains(&count), "{count} in {start}..{end}");
+            tags.into_iter().for_each(|tag| _ = cluster.wait_for_completion(tag).result.unwrap());
+            let expected = end - start + if is_delete { 0 } else { 40 };
+            let exact_limit = [10_000, u64::MAX][usize::from(is_delete)];
+            let result = count_entries(&mut cluster, reader, create_range(start..end), exact_limit);
+            assert_eq!(result, (expected, true));
+        }
+    }
+    cluster.finish();
+}
+
+#[test]
+fn an_estimate_of_uneven_leaves_is_close_and_its_cost_is_bounded() {
+    let mut cluster = Cluster::new(1, create_options(None, 64));
+    let worker = cluster.connect_worker();
+    (0..8).for_each(|part| load_entries(&mut cluster, worker, part * 25_000..(part + 1) * 25_000));
+    // These leaves have a fifth as many entries.
+    let mut entries = Entries::default();
+    (200_000..220_000).for_each(|index| entries.push(&create_key(index), &[0; 140]));
+    cluster.execute(worker, Request::Load(entries)).unwrap();
+    assert_eq!(count_entries(&mut cluster, worker, create_range(7..3007), 0), (3000, true));
+    for start in [0, 50_000, 190_000] {
+        let range = create_range(start..220_000);
+        let ((estimate, is_exact), verb_count) =
+            count_verbs(&mut cluster, worker, |it| count_entries(it, worker, range, 0));
+        let expected = 220_000 - start;
+        assert!(
+            !is_exact && estimate.abs_diff(expected) < expected / 20,
+            "{estimate} for {expected}"
+        );
+        assert!(verb_count < 400, "verb_count is {verb_count}");
+    }
+}
+
+#[test]
+fn a_count_and_a_listing_read_no_large_value() {
+    let mut cluster = Cluster::new(1, create_options(None, 64));
+    let worker = cluster.connect_worker();
+    execute_all(&mut cluster, worker, (0..100).map(|it| create_put(&create_key(it), &[0; 60_000])));
+    cluster.run_for(Duration::from_secs(1));
+    let ((), verb_count) = count_verbs(&mut cluster, worker, |cluster| {
+        assert_eq!(count_entries(cluster, worker, ALL_KEYS, u64::MAX), (100, true));
+        assert!(list_keys(cluster, worker, ALL_KEYS, 0).0.starts_with(&[0, 1].map(create_key)));
+    });
+    assert!(verb_count < 100, "verb_count is {verb_count}");
+}
+
+#[test]
+fn a_count_that_advances_outlasts_its_timeout() {
+    let mut options = create_options(Some(4), 32);
+    options.engine.timeout = Duration::from_millis(500);
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    (0..10).for_each(|part| load_entries(&mut cluster, worker, part * 400..(part + 1) * 400));
+    cluster.network.set_host_delay(worker, Duration::from_millis(5));
+    let started_at = cluster.network.get_time();
+    assert_eq!(count_entries(&mut cluster, worker, ALL_KEYS, u64::MAX), (4000, true));
+    assert!(cluster.network.get_time() - started_at > Duration::from_secs(1));
+}
+
+#[test]
+fn any_worker_continues_a_listing_while_leaves_split() {
+    let (mut cluster, mut random) =
+        (Cluster::new(1, create_options(Some(8), 8)), Rng::with_seed(1));
+    let workers = cluster.connect_workers(3);
+    load_entries(&mut cluster, workers[0], 0..1000);
+    let (mut listed, mut cursor) = (Vec::new(), 0);
+    for &worker in workers.iter().cycle() {
+        let (keys, next_cursor) = list_keys(&mut cluster, worker, create_range(100..900), cursor);
+        assert!(keys.len() < 100, "a page has {} keys", keys.len());
+        (listed, cursor) = ([listed, keys].concat(), next_cursor);
+        if cursor == 0 {
+            break;
+        }
+        // New keys surround the cursor.
+        let index = 100 + listed.iter().filter(|key| key.len() == 18).count() as u64;
+        let create_new_key =
+            |it| [&create_key(random.u64(index - 3..index + 3))[..], &[it]].concat();
+        execute_all(
+            &mut cluster,
+            worker,
+            (0..6).map(create_new_key).map(|key| create_put(&key, b"")),
+        );
+    }
+    assert!(listed.is_sorted_by(|left, right| left < right));
+    assert!(listed.into_iter().filter(|key| key.len() == 18).eq((100..900).map(create_key)));
+    cluster.finish();
+}
+
+#[test]
+fn a_listing_misses_no_key_after_the_leaf_of_its_cursor_is_reused() {
+    let mut event = RequiredEvent::new("listing_restarted");
+    let mut cluster = Cluster::new(1, create_options(Some(8), 3));
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..300);
+    let (_, cursor) = list_keys(&mut cluster, worker, create_range(50..300), 0);
+    cluster.execute(worker, Request::DeleteRange(create_range(0..200))).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    cluster.fill_pool(worker);
+    // The other cursors name no node, or are outside the pool.
+    for mut cursor in [cursor, 1, 12_345 << 32 | 7, u64::MAX] {
+        let mut listed = BTreeSet::new();
+        while cursor != 0 {
+            let keys;
+            (keys, cursor) = list_keys(&mut cluster, worker, create_range(50..300), cursor);
+            listed.extend(keys);
+        }
+        assert!(listed.into_iter().eq((200..300).map(create_key)));
+        event.observe_network(&cluster.network);
+    }
+    cluster.finish();
+}
