@@ -85,6 +85,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A verdict after a stopped run](stopped-runs.md)
 - [Checking a live tree](structure-check.md)
 - [The TCP driver](tcp-driver.md)
+- [TLS for both kinds of connections](tls.md)
 - [Unresolved commits, and the export of a recovery](unresolved-commits.md)
 - [How far the other workloads are from the parcel mix](workload-gaps.md)
 - [Surviving the loss of a zone](zones.md)

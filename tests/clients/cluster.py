@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import psutil
 import redis
@@ -94,5 +94,22 @@ def start_cluster(password: str | None, executable: Path = EXECUTABLE) -> Iterat
             match = re.search(r"FARLEAF_MEMORY=(\S+).*redis-cli -p (\d+)", output, re.DOTALL)
             assert match, f"farleaf up printed no addresses: {output!r}"
             yield Cluster(match[1], int(match[2]), password, process.pid)
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def start_resp_server(cluster: Cluster, *options: str, log: IO[str] | None = None) -> Iterator[int]:
+    """Run another `farleaf serve` on the pool of `cluster`, and yield its port."""
+    environment = create_environment(
+        FARLEAF_MEMORY=cluster.memory_servers, FARLEAF_PASSWORD=cluster.password or ""
+    )
+    command = [str(EXECUTABLE), "serve", "--listen=127.0.0.1:0", "--threads=1", *options]
+    with subprocess.Popen(
+        command, env=environment, stdout=subprocess.PIPE, stderr=log, text=True
+    ) as process:
+        try:
+            assert process.stdout is not None
+            yield int(process.stdout.readline().rsplit(":", 1)[1])
         finally:
             process.terminate()

@@ -29,14 +29,16 @@ impl TokenArguments {
 /// Returns the content of `file` if it is given, and otherwise the value of `variable`.
 pub(crate) fn read_secret(file: Option<&Path>, variable: &str) -> Result<Option<Token>> {
     match file {
-        Some(path) => read_secret_file(path)
-            .map(Some)
-            .with_context(|| format!("cannot read a secret from {}", path.display())),
+        Some(path) => read_secret_file(path).map(Some),
         None => Ok(env::var_os(variable).and_then(|value| Token::new(value.into_vec()))),
     }
 }
 
-fn read_secret_file(path: &Path) -> Result<Token> {
+pub(crate) fn read_secret_file(path: &Path) -> Result<Token> {
+    parse_secret_file(path).with_context(|| format!("cannot read a secret from {}", path.display()))
+}
+
+fn parse_secret_file(path: &Path) -> Result<Token> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");

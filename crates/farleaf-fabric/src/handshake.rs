@@ -2,11 +2,13 @@
 //!
 //! It is three messages of [`MESSAGE_BYTES`], and the server sends first:
 //!
-//! 1. The server sends its nonce, and whether it has a token.
+//! 1. The server sends its nonce, whether it has a token, and whether it uses TLS.
 //! 2. The client sends its nonce, and an HMAC-SHA256 of both nonces under the token.
 //! 3. The server sends its verdict and, if the client's proof holds, a proof of its own.
 //!
-//! The token is never sent. Frames follow the third message, and are neither encrypted nor signed.
+//! The token is never sent. Frames follow the third message. With TLS, a session starts after the first
+//! message, and both proofs also cover its channel binding. So the token authenticates that session, and a
+//! client that was told to omit TLS is refused.
 
 use std::sync::Arc;
 
@@ -19,7 +21,7 @@ use crate::wire::WIRE_VERSION;
 pub const MESSAGE_BYTES: usize = 64;
 
 /// One handshake message: magic (8 bytes), the lowest wire version of its sender (4), flag (1), the number of
-/// higher versions that the sender supports (1), zeros (2), nonce (16) and proof (32). The size, the magic and the
+/// higher versions that the sender supports (1), the TLS flag (1), zero (1), nonce (16) and proof (32). The size, the magic and the
 /// position of the versions are the same in every wire version. A connection uses the highest version of both sides.
 pub type Message = [u8; MESSAGE_BYTES];
 /// Bytes from a cryptographic random generator, used for one handshake only.
@@ -98,6 +100,7 @@ fn describe_migration(peer_version: u32) -> &'static str {
 struct Fields {
     /// In the first message, whether the server has a token. In the third, whether it accepts.
     flag: bool,
+    uses_tls: bool,
     nonce: Nonce,
     proof: Proof,
 }
@@ -108,6 +111,7 @@ impl Fields {
         message[..8].copy_from_slice(MAGIC);
         message[8..12].copy_from_slice(&WIRE_VERSION.to_le_bytes());
         message[12] = self.flag.into();
+        message[14] = self.uses_tls.into();
         message[16..32].copy_from_slice(&self.nonce);
         message[32..].copy_from_slice(&self.proof);
         message
@@ -121,19 +125,30 @@ impl Fields {
         if !(peer..=peer.saturating_add(message[13].into())).contains(&WIRE_VERSION) {
             return Err(HandshakeError::VersionMismatch { local: WIRE_VERSION, peer });
         }
-        let mut fields = Self { flag: message[12] != 0, ..Self::default() };
+        let mut fields =
+            Self { flag: message[12] != 0, uses_tls: message[14] != 0, ..Self::default() };
         fields.nonce.copy_from_slice(&message[16..32]);
         fields.proof.copy_from_slice(&message[32..]);
         Ok(fields)
     }
 }
 
-fn create_mac(token: Option<&Token>, label: &[u8], server: &Nonce, client: &Nonce) -> Hmac<Sha256> {
+/// Returns whether the first `message` of a server announces TLS.
+pub fn is_tls_announced(message: &Message) -> bool {
+    Fields::decode(message).is_ok_and(|fields| fields.uses_tls)
+}
+
+fn create_mac(
+    token: Option<&Token>,
+    label: &[u8],
+    nonces: [Nonce; 2],
+    channel_binding: &[u8],
+) -> Hmac<Sha256> {
     Hmac::new_from_slice(token.map_or(&[], Token::expose_secret))
         .expect("HMAC accepts a key of any length")
         .chain_update(label)
-        .chain_update(server)
-        .chain_update(client)
+        .chain_update(nonces.as_flattened())
+        .chain_update(channel_binding)
 }
 
 /// The client's side of a handshake.
@@ -142,12 +157,18 @@ pub struct ClientHandshake {
     token: Option<Token>,
     nonce: Nonce,
     server_nonce: Option<Nonce>,
+    channel_binding: Vec<u8>,
 }
 
 impl ClientHandshake {
     /// Starts a handshake. The caller then waits for a message from the server.
     pub fn new(token: Option<Token>, nonce: Nonce) -> Self {
-        Self { token, nonce, server_nonce: None }
+        Self { token, nonce, server_nonce: None, channel_binding: Vec::new() }
+    }
+
+    /// Makes the proofs cover a TLS session. Call it before the first message is handled.
+    pub fn bind_channel(&mut self, channel_binding: &[u8]) {
+        self.channel_binding = channel_binding.to_vec();
     }
 
     /// Handles a message from the server. `Some` is a message to send, after which the caller waits
@@ -155,8 +176,9 @@ impl ClientHandshake {
     pub fn handle_message(&mut self, message: &Message) -> Result<Option<Message>, HandshakeError> {
         let fields = Fields::decode(message)?;
         let token = self.token.as_ref();
-        if let Some(server_nonce) = &self.server_nonce {
-            let mac = create_mac(token, SERVER_LABEL, server_nonce, &self.nonce);
+        if let Some(server_nonce) = self.server_nonce {
+            let mac =
+                create_mac(token, SERVER_LABEL, [server_nonce, self.nonce], &self.channel_binding);
             let is_verified = fields.flag && mac.verify_slice(&fields.proof).is_ok();
             return if is_verified { Ok(None) } else { Err(HandshakeError::WrongToken) };
         }
@@ -165,24 +187,38 @@ impl ClientHandshake {
             (Some(_), false) => return Err(HandshakeError::UnexpectedToken),
             _ => self.server_nonce = Some(fields.nonce),
         }
-        let mac = create_mac(token, CLIENT_LABEL, &fields.nonce, &self.nonce);
+        let mac =
+            create_mac(token, CLIENT_LABEL, [fields.nonce, self.nonce], &self.channel_binding);
         let proof = mac.finalize().into_bytes().into();
-        Ok(Some(Fields { flag: false, nonce: self.nonce, proof }.encode()))
+        Ok(Some(Fields { nonce: self.nonce, proof, ..Fields::default() }.encode()))
     }
 }
 
 /// The server's side of a handshake.
 #[derive(Debug)]
 pub struct ServerHandshake {
-    token: Option<Token>,
+    tokens: Vec<Token>,
     nonce: Nonce,
+    channel_binding: Vec<u8>,
 }
 
 impl ServerHandshake {
-    /// Starts a handshake, and returns the first message to send.
-    pub fn start(token: Option<Token>, nonce: Nonce) -> (Self, Message) {
-        let message = Fields { flag: token.is_some(), nonce, ..Fields::default() }.encode();
-        (Self { token, nonce }, message)
+    /// Starts a handshake that accepts any of `tokens`, and returns the first message to send.
+    pub fn start(tokens: impl IntoIterator<Item = Token>, nonce: Nonce) -> (Self, Message) {
+        let tokens = Vec::from_iter(tokens);
+        let message = Fields { flag: !tokens.is_empty(), nonce, ..Fields::default() }.encode();
+        (Self { tokens, nonce, channel_binding: Vec::new() }, message)
+    }
+
+    /// Returns the first message of a server that uses TLS.
+    pub fn announce_tls(&self) -> Message {
+        let flag = !self.tokens.is_empty();
+        Fields { flag, uses_tls: true, nonce: self.nonce, ..Fields::default() }.encode()
+    }
+
+    /// Makes the proofs cover a TLS session. Call it before [`ServerHandshake::finish`].
+    pub fn bind_channel(&mut self, channel_binding: &[u8]) {
+        self.channel_binding = channel_binding.to_vec();
     }
 
     /// Handles the client's message. Returns the last message, which is sent in either case, and
@@ -197,9 +233,12 @@ impl ServerHandshake {
     /// Returns the server's proof if the client's proof holds.
     fn verify_client(&self, message: &Message) -> Result<Proof, HandshakeError> {
         let fields = Fields::decode(message)?;
-        let create_mac = |label| create_mac(self.token.as_ref(), label, &self.nonce, &fields.nonce);
-        let verification = create_mac(CLIENT_LABEL).verify_slice(&fields.proof);
-        verification.map_err(|_| HandshakeError::WrongToken)?;
-        Ok(create_mac(SERVER_LABEL).finalize().into_bytes().into())
+        let nonces = [self.nonce, fields.nonce];
+        let create_mac = |token, label| create_mac(token, label, nonces, &self.channel_binding);
+        let token = (self.tokens.iter().map(Some))
+            .chain(self.tokens.is_empty().then_some(None))
+            .find(|&token| create_mac(token, CLIENT_LABEL).verify_slice(&fields.proof).is_ok())
+            .ok_or(HandshakeError::WrongToken)?;
+        Ok(create_mac(token, SERVER_LABEL).finalize().into_bytes().into())
     }
 }

@@ -103,3 +103,32 @@ fn earlier_versions_are_refused_with_the_migration_steps() {
         assert!(message.contains("`farleaf restore FILE` with this version"), "{message}");
     }
 }
+
+/// Returns the verdict of a server with `server_secrets` on a client with the token "new".
+fn run_bound_handshake(
+    server_secrets: &[&str],
+    [client_binding, server_binding]: [&[u8]; 2],
+) -> Result<(), HandshakeError> {
+    let mut client = ClientHandshake::new(Token::new("new"), [1; 16]);
+    let (mut server, first) =
+        ServerHandshake::start(server_secrets.iter().filter_map(Token::new), [2; 16]);
+    client.bind_channel(client_binding);
+    server.bind_channel(server_binding);
+    let (third, result) = server.finish(&client.handle_message(&first)?.unwrap());
+    assert_eq!(client.handle_message(&third).map(|_| ()), result);
+    result
+}
+
+#[test]
+fn a_server_accepts_either_of_two_tokens_and_no_other() {
+    assert_eq!(run_bound_handshake(&["old", "new"], [b""; 2]), Ok(()));
+    assert_eq!(run_bound_handshake(&["new", "old"], [b""; 2]), Ok(()));
+    assert_eq!(run_bound_handshake(&["old", "older"], [b""; 2]), Err(HandshakeError::WrongToken));
+}
+
+#[test]
+fn a_proof_from_another_tls_session_or_from_none_is_refused() {
+    assert_eq!(run_bound_handshake(&["new"], [b"one", b"one"]), Ok(()));
+    assert_eq!(run_bound_handshake(&["new"], [b"one", b"two"]), Err(HandshakeError::WrongToken));
+    assert_eq!(run_bound_handshake(&["new"], [b"", b"two"]), Err(HandshakeError::WrongToken));
+}

@@ -76,7 +76,10 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(socket: Socket, shared: &Shared, now: Instant) -> io::Result<Self> {
+    pub(crate) fn new(mut socket: Socket, shared: &Shared, now: Instant) -> io::Result<Self> {
+        if let Some(acceptor) = &shared.options.tls {
+            socket.start_tls(acceptor);
+        }
         // The connection may have waited in the backlog of the listener, during a pause.
         let is_drained = socket.count_queued_bytes() == 0;
         let age = socket.read_activity()?.send_idle_duration;
@@ -163,6 +166,8 @@ impl Connection {
         is_new_hangup
             && (!self.pipeline.is_idle() || self.count_input_bytes() > 0)
             && (now - observed_at >= MIN_PAUSE_DURATION
+                // The close of a TLS session is input itself, which hides the time of the last command.
+                || self.socket.get_tls().is_some()
                 || (self.measure_hangup_delay(observed_at).ok())
                     .is_none_or(|delay| delay >= MIN_ABANDONMENT_DELAY))
     }

@@ -46,4 +46,5 @@ mod session;
 mod transaction;
 mod worker_metrics;
 
+pub use farleaf_tls::TlsAcceptor;
 pub use server::{PASSWORD_VARIABLE, Server, ServerOptions, StartError};

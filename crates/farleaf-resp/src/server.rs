@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use farleaf::{ConnectError, Options, Worker};
 use farleaf_fabric::Token;
 use farleaf_socket::{Acceptor, HttpServer, InboxSender, bind_listener, create_inbox};
+use farleaf_tls::TlsAcceptor;
 
 use crate::clients::ClientList;
 use crate::descriptors::get_connection_limit;
@@ -39,6 +40,8 @@ pub struct ServerOptions {
     pub client: Options,
     /// The password of clients. Without one, `listen` must be a loopback address.
     pub password: Option<Token>,
+    /// With one, clients must use TLS.
+    pub tls: Option<TlsAcceptor>,
     /// The address on which to serve `/metrics` and `/ready` over HTTP.
     pub metrics_listen: Option<String>,
     /// Connections beyond this many get an error and are closed. The server lowers it if the limit on
@@ -61,6 +64,7 @@ impl ServerOptions {
             listen: listen.into(),
             client: client.with_timeout(timeout),
             password: None,
+            tls: None,
             metrics_listen: None,
             max_connections: 10_000,
             max_buffered_bytes_per_thread: 256 << 20,

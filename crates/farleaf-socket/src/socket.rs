@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
+use farleaf_tls::{TlsAcceptor, TlsCodec};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -31,6 +32,8 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// An accepted connection. Its owner bounds the buffers, by when it receives and sends.
 pub struct Socket {
     stream: TcpStream,
+    /// With TLS, `unsent` and `sent_count` are about records, and all other buffers hold plaintext.
+    tls: Option<TlsCodec>,
     peer_address: SocketAddr,
     input: Vec<u8>,
     consumed_length: usize,
@@ -57,6 +60,7 @@ impl Socket {
         Ok(Self {
             peer_address: stream.peer_addr()?,
             stream: TcpStream::from_std(stream),
+            tls: None,
             input: Vec::new(),
             consumed_length: 0,
             backlog: ByteQueue::default(),
@@ -69,6 +73,17 @@ impl Socket {
             is_at_end: false,
             _permit: permit,
         })
+    }
+
+    /// Encrypts all further bytes in both directions. Nothing may have been received yet.
+    pub fn start_tls(&mut self, acceptor: &TlsAcceptor) {
+        debug_assert!(self.input.is_empty());
+        self.tls = Some(acceptor.accept());
+    }
+
+    /// Returns the TLS session, if there is one.
+    pub fn get_tls(&self) -> Option<&TlsCodec> {
+        self.tls.as_ref()
     }
 
     /// Registers the socket. Pass each of its events to [`Socket::handle_event`].
@@ -142,6 +157,11 @@ impl Socket {
             self.backlog.move_front(&mut self.input, room);
             return Ok(0);
         }
+        if self.tls.is_some() {
+            let length = self.receive_ahead(1)?;
+            self.backlog.move_front(&mut self.input, room);
+            return Ok(length);
+        }
         let result = recv(&self.stream, spare_capacity(&mut self.input), RecvFlags::empty());
         self.record_receive(result, room)
     }
@@ -154,10 +174,26 @@ impl Socket {
         while self.can_receive_ahead() && total_length < max_length {
             let result = recv(&self.stream, &mut buffer, RecvFlags::empty());
             let length = self.record_receive(result, buffer.len())?;
-            self.backlog.push_bytes(&buffer[..length]);
+            self.append_to_backlog(&buffer[..length])?;
             total_length += length;
         }
         Ok(total_length)
+    }
+
+    fn append_to_backlog(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else {
+            self.backlog.push_bytes(bytes);
+            return Ok(());
+        };
+        let mut plaintext = Vec::with_capacity(bytes.len());
+        let result = tls.decrypt(bytes, &mut plaintext);
+        self.backlog.push_bytes(&plaintext);
+        // This sends the next message of the handshake, or the alert of an error.
+        self.send(&[])?;
+        let is_closed = result?;
+        self.is_at_end |= is_closed;
+        self.has_hangup |= is_closed;
+        Ok(())
     }
 
     /// Returns the length in the `result` of a `recv` into `room` bytes.
@@ -205,6 +241,8 @@ impl Socket {
 
     /// Sends `bytes`, and buffers what the kernel does not take.
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let records = self.tls.as_mut().map(|tls| tls.encrypt(bytes)).transpose()?;
+        let bytes = records.as_deref().unwrap_or(bytes);
         let mut sent_length = 0;
         if self.get_unsent_length() == 0 && self.is_writable && !bytes.is_empty() {
             sent_length = write_once(&self.stream, bytes)?;
@@ -230,7 +268,11 @@ impl Socket {
     }
 
     /// Ends the stream to the peer. Receiving still works.
-    pub fn finish_sending(&self) -> io::Result<()> {
+    pub fn finish_sending(&mut self) -> io::Result<()> {
+        if let Some(tls) = &mut self.tls {
+            tls.close();
+            self.send(&[])?;
+        }
         self.stream.shutdown(Shutdown::Write)
     }
 

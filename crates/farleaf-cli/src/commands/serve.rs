@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use farleaf::JoinError;
-use farleaf_resp::{PASSWORD_VARIABLE, Server, ServerOptions};
+use farleaf_resp::{PASSWORD_VARIABLE, Server, ServerOptions, TlsAcceptor};
 
 use crate::arguments::{parse_address, parse_size};
 use crate::output::announce_addresses;
@@ -42,6 +42,12 @@ pub(crate) struct Arguments {
     /// A file with the password of Redis clients [default: the value of FARLEAF_PASSWORD]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// A PEM file with the certificate chain. Redis clients must then use TLS
+    #[arg(long, value_name = "FILE", requires = "tls_key_file")]
+    tls_cert_file: Option<PathBuf>,
+    /// A PEM file with the private key of that certificate
+    #[arg(long, value_name = "FILE", requires = "tls_cert_file")]
+    tls_key_file: Option<PathBuf>,
     #[command(flatten)]
     pool: PoolArguments,
 }
@@ -60,6 +66,9 @@ impl Arguments {
         let server = Server::start(ServerOptions {
             client,
             password: read_secret(self.password_file.as_deref(), PASSWORD_VARIABLE)?,
+            tls: (self.tls_cert_file.zip(self.tls_key_file))
+                .map(|(certificate, key)| TlsAcceptor::from_pem_files(&certificate, &key))
+                .transpose()?,
             metrics_listen: self.metrics,
             max_connections: self.max_connections.map_or(defaults.max_connections, usize::from),
             ..defaults

@@ -13,6 +13,7 @@ mod overload;
 mod refusals;
 mod restarts;
 mod sandbox;
+mod security;
 mod support;
 mod survival;
 mod timeouts;

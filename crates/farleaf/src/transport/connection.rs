@@ -6,11 +6,11 @@ use farleaf_fabric::Link;
 use farleaf_fabric::handshake::Token;
 use mio::Registry;
 use mio::event::Event;
-use mio::net::TcpStream;
 
 use super::connector::{Connector, convert_error};
 use super::framing::Framing;
 use super::resolver::Resolution;
+use super::stream::Stream;
 
 pub(super) struct Connection {
     link: Rc<Link>,
@@ -19,7 +19,7 @@ pub(super) struct Connection {
 
 enum State {
     Connecting(Box<Connector>),
-    Open(TcpStream, Framing),
+    Open(Stream, Framing),
 }
 
 impl Connection {

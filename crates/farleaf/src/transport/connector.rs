@@ -4,20 +4,21 @@
 //! earlier attempts continue. An address that drops packets therefore hides no other.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixDatagram;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::handshake::{ClientHandshake, MESSAGE_BYTES, Message, Token};
+use farleaf_fabric::handshake::{ClientHandshake, MESSAGE_BYTES, Message, Token, is_tls_announced};
 use farleaf_fabric::{Fabric, LinkError, Sleep};
+use farleaf_tls::TlsCodec;
 use mio::net::TcpStream;
 use mio::{Interest, Registry};
 use rustix::io::Errno;
 
-use super::framing::create_closed_error;
 use super::resolver::{Resolution, has_expired};
+use super::stream::{Receipt, Stream};
 
 /// The time between the starts of two attempts. Several fit into the probe of a suspected member.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(50);
@@ -76,13 +77,17 @@ impl Connector {
     }
 
     /// Handles the bytes that have arrived, and returns the first stream to complete its handshake.
-    pub(super) fn advance_handshakes(&mut self, registry: &Registry) -> Option<TcpStream> {
+    pub(super) fn advance_handshakes(&mut self, registry: &Registry) -> Option<Stream> {
         for mut handshake in std::mem::take(&mut self.handshakes) {
             match handshake.advance() {
                 Ok(false) => self.handshakes.push(handshake),
                 // The end of the stream may have come with this event. Registering repeats it.
                 Ok(true) => {
-                    match registry.reregister(&mut handshake.stream, self.poll_token, INTEREST) {
+                    match registry.reregister(
+                        &mut handshake.stream.socket,
+                        self.poll_token,
+                        INTEREST,
+                    ) {
                         Ok(()) => return Some(handshake.stream),
                         Err(error) => self.record_failure(convert_error(error)),
                     }
@@ -127,10 +132,11 @@ fn convert_lookup_error(reason: String) -> LinkError {
 
 /// Includes connecting: the server sends first, so the first read reports a failed connect.
 struct Handshake {
-    stream: TcpStream,
+    stream: Stream,
     protocol: ClientHandshake,
-    message: Message,
-    received_length: usize,
+    input: Vec<u8>,
+    /// The first message of a server with TLS, until that session is established.
+    greeting: Option<Message>,
 }
 
 impl Handshake {
@@ -140,34 +146,50 @@ impl Handshake {
         poll_token: mio::Token,
         token: Option<&Token>,
     ) -> io::Result<Self> {
-        let mut stream = TcpStream::connect(address)?;
-        stream.set_nodelay(true)?;
-        registry.register(&mut stream, poll_token, INTEREST)?;
+        let mut socket = TcpStream::connect(address)?;
+        socket.set_nodelay(true)?;
+        registry.register(&mut socket, poll_token, INTEREST)?;
         let mut nonce = [0; _];
         getrandom::fill(&mut nonce)?;
         let protocol = ClientHandshake::new(token.cloned(), nonce);
-        Ok(Self { stream, protocol, message: [0; MESSAGE_BYTES], received_length: 0 })
+        let (stream, input) = (Stream { socket, tls: None }, Vec::with_capacity(MESSAGE_BYTES));
+        Ok(Self { stream, protocol, input, greeting: None })
     }
 
     /// Handles the bytes that have arrived, and returns whether the handshake is complete.
     fn advance(&mut self) -> Result<bool, LinkError> {
-        loop {
-            match self.stream.read(&mut self.message[self.received_length..]) {
-                Ok(0) => return Err(convert_error(create_closed_error())),
-                Ok(length) => self.received_length += length,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
-                Err(error) => return Err(convert_error(error)),
-            }
-            if self.received_length < MESSAGE_BYTES {
-                continue;
-            }
-            self.received_length = 0;
-            match self.protocol.handle_message(&self.message) {
-                // The send buffer of a new socket has room for one message.
-                Ok(Some(message)) => self.stream.write_all(&message).map_err(convert_error)?,
+        while self.stream.receive(&mut self.input).map_err(convert_error)? != Receipt::Nothing {
+            let Some(message) = self.take_message().map_err(convert_error)? else { continue };
+            match self.protocol.handle_message(&message) {
+                Ok(Some(answer)) => self.send_bytes(&answer).map_err(convert_error)?,
                 Ok(None) => return Ok(true),
                 Err(error) => return Err(LinkError::Incompatible(error.to_string())),
             }
         }
+        Ok(false)
+    }
+
+    /// Returns the next message of the server. One that announces TLS is returned once that is established.
+    fn take_message(&mut self) -> io::Result<Option<Message>> {
+        if self.greeting.is_some() {
+            self.send_bytes(&[])?;
+            let binding = self.stream.tls.as_ref().and_then(TlsCodec::get_channel_binding);
+            let Some(binding) = binding else { return Ok(None) };
+            self.protocol.bind_channel(&binding);
+            return Ok(self.greeting.take());
+        }
+        let Some(&message) = self.input.first_chunk() else { return Ok(None) };
+        self.input.clear();
+        if self.stream.tls.is_none() && is_tls_announced(&message) {
+            (self.stream.tls, self.greeting) = (Some(TlsCodec::connect_link()), Some(message));
+            return self.take_message();
+        }
+        Ok(Some(message))
+    }
+
+    /// The send buffer of a new socket has room for the whole handshake.
+    fn send_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let records = self.stream.tls.as_mut().map(|tls| tls.encrypt(bytes)).transpose()?;
+        self.stream.socket.write_all(records.as_deref().unwrap_or(bytes))
     }
 }

@@ -8,10 +8,8 @@ use std::mem;
 
 use farleaf_fabric::Link;
 use farleaf_fabric::wire::{LogTrailer, ReplyHeader};
-use mio::net::TcpStream;
-use rustix::buffer::spare_capacity;
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, recv};
+
+use super::stream::{Receipt, Stream};
 
 /// The first read for a reply of unknown length, which is the answer to a control call.
 const CONTROL_REPLY_CAPACITY: usize = 512;
@@ -30,7 +28,7 @@ pub(super) struct Framing {
 }
 
 impl Framing {
-    pub(super) fn send_requests(&mut self, mut stream: &TcpStream, link: &Link) -> io::Result<()> {
+    pub(super) fn send_requests(&mut self, stream: &mut Stream, link: &Link) -> io::Result<()> {
         while !self.is_send_blocked {
             if self.request.is_empty() {
                 let Some(request) = link.is_frame_due().then(|| link.take_request()).flatten()
@@ -38,8 +36,13 @@ impl Framing {
                     break;
                 };
                 (self.request, self.sent_length) = (request, 0);
+                if let Some(tls) = &mut stream.tls {
+                    let records = tls.encrypt(&self.request)?;
+                    self.request.clear();
+                    self.request.extend_from_slice(&records);
+                }
             }
-            match stream.write(&self.request[self.sent_length..]) {
+            match stream.socket.write(&self.request[self.sent_length..]) {
                 Ok(length) => self.sent_length += length,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_send_blocked = true,
                 Err(error) => return Err(error),
@@ -56,7 +59,7 @@ impl Framing {
     /// this event and causes no other, so reading continues up to it.
     pub(super) fn receive_replies(
         &mut self,
-        stream: &TcpStream,
+        stream: &mut Stream,
         link: &Link,
         is_closing: bool,
     ) -> io::Result<()> {
@@ -69,15 +72,12 @@ impl Framing {
                 self.reply = link.take_reply_buffer(reply_length);
             }
             self.reply.reserve_exact(reply_length - self.reply.len());
-            match recv(stream, spare_capacity(&mut self.reply), RecvFlags::empty()) {
-                Ok((0, _)) => return Err(create_closed_error()),
-                Ok(_) => {}
-                Err(Errno::AGAIN) => break,
-                Err(error) => return Err(error.into()),
+            let receipt = stream.receive(&mut self.reply)?;
+            if receipt == Receipt::Nothing {
+                break;
             }
-            let is_short_read = self.reply.len() < self.reply.capacity();
             self.deliver_complete_replies(link)?;
-            if !is_closing && (is_short_read || link.get_in_flight_count() == 0) {
+            if !is_closing && (receipt == Receipt::Short || link.get_in_flight_count() == 0) {
                 break;
             }
         }
@@ -98,8 +98,4 @@ impl Framing {
         let header = self.reply.first_chunk().map(ReplyHeader::decode).transpose();
         Ok(header.map_err(io::Error::other)?.map(|header| ReplyHeader::BYTES + header.body_length))
     }
-}
-
-pub(super) fn create_closed_error() -> io::Error {
-    io::Error::new(ErrorKind::UnexpectedEof, "closed by the memory server")
 }

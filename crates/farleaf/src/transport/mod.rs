@@ -9,6 +9,7 @@ mod framing;
 mod poller;
 pub(crate) mod resolver;
 mod signal;
+mod stream;
 mod work_clock;
 
 use std::io;

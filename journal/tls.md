@@ -1,0 +1,24 @@
+# TLS for both kinds of connections
+
+## Problem
+
+Keys, values and the password crossed the network in clear text. Redis clients expect TLS with a certificate. The links to memory servers have other needs: every command and every application that links the library is a client, and a pool must be able to turn encryption on without a stop.
+
+## Options for the links
+
+| Option | Assessment |
+| --- | --- |
+| Certificates, and a CA file for each client | It is familiar. But every client needs a further option, each certificate must name the address that `init` has stored, and an expired one stops the pool. |
+| A key pair that is derived from the token | It needs no files. A relay can still pose as a server without TLS and pass the client's proof on, and two tokens would need two keys. |
+| A pre-shared key | rustls has no external pre-shared keys. |
+| **A random raw public key, and proofs of the token that cover the channel binding** | Chosen. It is the construction of SCRAM-PLUS, with the exporter of RFC 9266. Only the server has an option. |
+
+The first message of the server stays in clear text and announces TLS, so servers of both kinds can be mixed. A relay that removes the announcement gets a proof without a binding, which the server refuses. Like an observer without TLS, it can then try to guess the token offline.
+
+The first version used `ring`, whose provider rustls has deprecated. `aws-lc-rs` adds about 40 s of CPU time to a first build.
+
+## TLS as a codec
+
+Both event loops are edge-triggered, and take a short read as proof that a socket is empty. A TLS stream that buffers plaintext would break that, and the RESP server also compares its sent bytes with those that the kernel has had acknowledged. So `TlsCodec` only converts bytes: each read is decrypted whole, and the send buffers hold records.
+
+The RESP server tells a half-close from a client that has given up by the time between the last input and the end of the stream. With TLS the close is input itself, so every close cancels the pending commands.
