@@ -10,8 +10,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use farleaf::TOKEN_VARIABLE;
 use farleaf_fabric::Token;
+use farleaf_resp::Users;
 
-const MAX_FILE_BYTES: u64 = 4096;
+const MAX_SECRET_BYTES: u64 = 4096;
+const MAX_USERS_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Args)]
 pub(crate) struct TokenArguments {
@@ -35,13 +37,21 @@ pub(crate) fn read_secret(file: Option<&Path>, variable: &str) -> Result<Option<
 }
 
 pub(crate) fn read_secret_file(path: &Path) -> Result<Token> {
-    parse_secret_file(path).with_context(|| format!("cannot read a secret from {}", path.display()))
+    read_text_file(path, MAX_SECRET_BYTES)
+        .and_then(|bytes| Token::new(bytes).context("the file is empty"))
+        .with_context(|| format!("cannot read a secret from {}", path.display()))
 }
 
-fn parse_secret_file(path: &Path) -> Result<Token> {
+pub(crate) fn read_users_file(path: &Path) -> Result<Users> {
+    read_text_file(path, MAX_USERS_FILE_BYTES)
+        .and_then(|bytes| Ok(str::from_utf8(&bytes)?.parse()?))
+        .with_context(|| format!("cannot read the users from {}", path.display()))
+}
+
+fn read_text_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
-    ensure!(!bytes.contains(&0), "the file holds a zero byte; save the secret as UTF-8 text");
-    Token::new(bytes).context("the file is empty")
+    File::open(path)?.take(max_bytes + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= max_bytes, "the file exceeds {max_bytes} bytes");
+    ensure!(!bytes.contains(&0), "the file holds a zero byte; save it as UTF-8 text");
+    Ok(bytes)
 }

@@ -72,7 +72,8 @@ pub use recovery::{Damage, Recovery, RecoveryError, Survivors};
 pub use risk::RecoveryRisk;
 pub use slots::RELEASE_DELAY;
 pub use status::{
-    LossEffect, MemberState, MemberStatus, Status, ZoneStatus, estimate_status, get_status,
+    LOAD_REPORT_BYTES, LossEffect, MemberState, MemberStatus, Status, WorkerLoad, ZoneStatus,
+    estimate_status, get_status, measure_status,
 };
 pub use supervisor::Supervisor;
 pub use unrevoked::UnrevokedLeases;

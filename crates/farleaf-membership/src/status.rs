@@ -1,5 +1,6 @@
 //! A read-only summary of a pool.
 
+mod load;
 mod losses;
 
 use std::rc::Rc;
@@ -9,6 +10,7 @@ use farleaf_layout::{GROUP_NODES, NODE_BYTES};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+pub use self::load::{LOAD_REPORT_BYTES, WorkerLoad};
 use self::losses::Redundancy;
 pub use self::losses::{LossEffect, ZoneStatus};
 use super::attempt::{Attempt, Mode};
@@ -64,6 +66,10 @@ pub struct MemberStatus {
     pub primary_shards: u64,
     /// Number of shards whose backup it holds.
     pub backup_shards: u64,
+    /// The latency of a read from this process. Only [`measure_status`] sets it.
+    pub read_latency_us: Option<u64>,
+    /// The same for a write, which also waits for a sync of the disk.
+    pub write_latency_us: Option<u64>,
 }
 
 /// The state of a pool. Byte counts are raw: they count both copies.
@@ -89,6 +95,8 @@ pub struct Status {
     pub slow_servers: Vec<String>,
     /// Live leases, without the one that read this status.
     pub live_leases: u64,
+    /// The load of the workers that have run for a second. Only [`measure_status`] sets it.
+    pub workers: Vec<WorkerLoad>,
     /// Number of shards.
     pub shards: u64,
     /// Size of one copy of a shard.
@@ -144,6 +152,19 @@ pub async fn get_status(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Sta
     estimate_status(fabric, addresses, usize::MAX).await
 }
 
+/// As [`get_status`], and also measures the latency of each member and reads the load of each worker.
+pub async fn measure_status(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+) -> Result<Status, JoinError> {
+    read_status_with_restarts(
+        fabric,
+        addresses,
+        Scope { max_table_count: usize::MAX, has_load: true },
+    )
+    .await
+}
+
 /// As [`get_status`], and reads only about `max_table_count` allocation tables. In a pool with more,
 /// each `used_bytes` is extrapolated from an evenly spread sample.
 pub async fn estimate_status(
@@ -151,25 +172,43 @@ pub async fn estimate_status(
     addresses: &[String],
     max_table_count: usize,
 ) -> Result<Status, JoinError> {
+    read_status_with_restarts(fabric, addresses, Scope { max_table_count, has_load: false }).await
+}
+
+#[derive(Clone, Copy)]
+struct Scope {
+    max_table_count: usize,
+    has_load: bool,
+}
+
+async fn read_status_with_restarts(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    scope: Scope,
+) -> Result<Status, JoinError> {
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     for _ in 0..MAX_RESTARTS {
-        match read_status_once(&joiner, max_table_count).await {
+        match read_status_once(&joiner, scope).await {
             Err(error) if joiner.is_retryable(&error) => {
                 sleep_randomly(fabric, TICK).await;
             }
             result => return result,
         }
     }
-    read_status_once(&joiner, max_table_count).await
+    read_status_once(&joiner, scope).await
 }
 
-async fn read_status_once(joiner: &Joiner, max_table_count: usize) -> Result<Status, JoinError> {
+async fn read_status_once(joiner: &Joiner, scope: Scope) -> Result<Status, JoinError> {
     let attempt = Attempt::new(joiner, joiner.discover_pool().await?, Mode::Observer);
     let (lease, errors) = attempt.open_reachable().await?;
     if lease.list_links().next().is_none() {
         return Err(errors[0].clone().expect("a missing member has an error"));
     }
-    let status = lease.run_with_heartbeats(read_status(&lease, &errors, max_table_count)).await;
+    let mut status =
+        lease.run_with_heartbeats(read_status(&lease, &errors, scope.max_table_count)).await;
+    if let (Ok(Ok(status)), true) = (&mut status, scope.has_load) {
+        load::add_load(&lease, status).await;
+    }
     lease.release().await;
     status?
 }
@@ -258,6 +297,8 @@ async fn read_status(
             used_bytes: replicas.map(|(_, count)| count * NODE_BYTES as u64).sum(),
             primary_shards: load.get_primary_count(index),
             backup_shards: load.get_replica_count(index) - load.get_primary_count(index),
+            read_latency_us: None,
+            write_latency_us: None,
         }
     };
     Ok(Status {
@@ -273,6 +314,7 @@ async fn read_status(
             slow_member.map(|member| configuration.members[member].address.clone()),
         ),
         live_leases: count_live_leases(&table).saturating_sub(1) as u64,
+        workers: Vec::new(),
         shards: shards.len() as u64,
         shard_bytes,
         degraded_shards: is_degraded.iter().filter(|&&is_degraded| is_degraded).count() as u64,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
+use farleaf_membership::WorkerLoad;
 
 use crate::session::{Session, wait_for_reply};
 
@@ -98,6 +99,11 @@ impl Session {
             // The next pause may precede the reply to the frame in flight.
             link.finish_frame();
         }
+    }
+
+    /// Replaces the report of this worker that `status` shows.
+    pub fn write_load_report(&self, load: WorkerLoad) {
+        load.publish(&self.lease);
     }
 
     /// Returns the report of `lease`, unless it has ended.

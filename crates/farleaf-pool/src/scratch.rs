@@ -6,17 +6,19 @@
 //! | Unlisted claims | the owner | Its lease id, while it has claims in tables that its lock lists omit |
 //! | Revocation mark | peers | Nonzero before any of them takes a lock from this lease in its epoch |
 //! | Round trip | the owner | On the first member, if it has written a large value |
+//! | Probe | `status` | A word whose write it times |
 //! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
 //! | Doorbells | peers | One word per channel and slot: how far that peer has written |
 //! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
 //! | Progress report | the owner | On its home, in place of its own consumed offset: its delays and pauses |
 //! | Rings | the owner | Its outgoing messages |
+//! | Load report | the owner | On the first member: its queues, for `status` |
 
 use std::ops::Range;
 
 use farleaf_fabric::wire::SAVED_SCRATCH_BYTES;
 use farleaf_fabric::{Address, Region};
-use farleaf_membership::Lease;
+use farleaf_membership::{LOAD_REPORT_BYTES, Lease};
 
 /// Rings are allocated in pages of this size. A slot has a page for every stream that it can have.
 pub(crate) const PAGE_BYTES: u64 = 256;
@@ -115,6 +117,6 @@ impl ScratchLayout {
 
     pub(crate) fn get_ring_pages(self) -> Range<usize> {
         let start = (self.get_doorbells_offset() + self.slot_count * 32).div_ceil(PAGE_BYTES);
-        start as usize..(self.slot_bytes / PAGE_BYTES).min(MAX_PAGES) as usize
+        start as usize..((self.slot_bytes - LOAD_REPORT_BYTES) / PAGE_BYTES).min(MAX_PAGES) as usize
     }
 }

@@ -17,7 +17,8 @@ const OTHER_CLIENT_TYPES: [&str; 5] = ["master", "primary", "pubsub", "replica",
 
 /// What `CLIENT LIST` shows of a connection.
 pub(crate) struct ClientRecord {
-    address: SocketAddr,
+    pub(crate) address: SocketAddr,
+    pub(crate) user: String,
     connected_at: Instant,
     pub(crate) protocol: Protocol,
     pub(crate) name: String,
@@ -37,11 +38,18 @@ pub(crate) struct ClientList(Arc<Mutex<Records>>);
 impl ClientList {
     pub(crate) fn add_client(&self, address: SocketAddr) -> ListedClient {
         let (mut records, connected_at) = (self.lock_records(), Instant::now());
-        let (protocol, name, library_name, library_version) = Default::default();
+        let (protocol, user, name, library_name, library_version) = Default::default();
         let id = records.last_id + 1;
         records.last_id = id;
-        let record =
-            ClientRecord { address, connected_at, protocol, name, library_name, library_version };
+        let record = ClientRecord {
+            address,
+            user,
+            connected_at,
+            protocol,
+            name,
+            library_name,
+            library_version,
+        };
         records.by_id.insert(id, record);
         ListedClient { id, list: self.clone() }
     }
@@ -104,11 +112,11 @@ impl ListedClient {
         let (mut text, records) = (String::new(), self.list.lock_records());
         let is_selected = |(id, _): &(&i64, _)| selects_all || sorted_ids.binary_search(id).is_ok();
         for (id, record) in records.by_id.iter().filter(is_selected) {
-            let ClientRecord { address, name, library_name, library_version, .. } = record;
+            let ClientRecord { address, user, name, library_name, library_version, .. } = record;
             let (age, protocol) = (record.connected_at.elapsed().as_secs(), record.protocol as u8);
             _ = writeln!(
                 text,
-                "id={id} addr={address} name={name} age={age} flags=N db=0 user=default \
+                "id={id} addr={address} name={name} age={age} flags=N db=0 user={user} \
                  resp={protocol} lib-name={library_name} lib-ver={library_version}"
             );
         }

@@ -1,6 +1,7 @@
 //! The table of commands, and the errors that refuse one.
 
 use crate::parser::Arguments;
+use crate::users::Role;
 
 /// An error quotes at most this much of an argument.
 const MAX_QUOTED_BYTES: usize = 48;
@@ -71,6 +72,7 @@ pub(crate) enum LocalCommand {
     Client,
     Command,
     Config,
+    SlowLog,
     Select,
     Quit,
     Reset,
@@ -107,6 +109,17 @@ pub(crate) struct Specification {
     /// The number of arguments with the name, or its negation if that is a minimum.
     pub(crate) arity: i64,
     pub(crate) class: Class,
+}
+
+impl Specification {
+    #[inline]
+    fn get_required_role(&self) -> Role {
+        match (self.class, self.command) {
+            (Class::Admin, _) | (_, Command::Range(RangeCommand::Delete)) => Role::Admin,
+            (Class::Write, _) => Role::ReadWrite,
+            (Class::Read | Class::Connection, _) => Role::ReadOnly,
+        }
+    }
 }
 
 /// The frequent commands come first.
@@ -155,6 +168,7 @@ pub(crate) const SPECIFICATIONS: &[Specification] = {
         specify("client", Local(LocalCommand::Client), -2, Connection),
         specify("command", Local(LocalCommand::Command), -1, Connection),
         specify("config", Local(LocalCommand::Config), -2, Admin),
+        specify("slowlog", Local(LocalCommand::SlowLog), -2, Admin),
         specify("select", Local(LocalCommand::Select), 2, Connection),
         specify("quit", Local(LocalCommand::Quit), -1, Connection),
         specify("reset", Local(LocalCommand::Reset), 1, Connection),
@@ -204,6 +218,8 @@ pub(crate) enum Refusal {
     ReplySuppression,
     #[error("NOAUTH Authentication required.")]
     NotAuthenticated,
+    #[error("NOPERM this user has no permissions to run the '{0}' command")]
+    NotPermitted(&'static str),
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]
     WrongPassword,
     #[error("NOPROTO unsupported protocol version: Farleaf speaks 2 and 3")]
@@ -237,14 +253,16 @@ pub(crate) fn find_specification(name: &[u8]) -> Option<&'static Specification> 
     SPECIFICATIONS.iter().find(|specification| is_keyword(name, specification.name))
 }
 
-/// Identifies a request that has a name, and checks its number of arguments.
+/// Identifies a request that has a name, and checks its number of arguments and that `role` may run it.
 #[inline]
-pub(crate) fn identify_command(arguments: Arguments<'_>) -> Result<Command, Refusal> {
+pub(crate) fn identify_command(arguments: Arguments<'_>, role: Role) -> Result<Command, Refusal> {
     let name = arguments.get(0);
     let specification =
         find_specification(name).ok_or_else(|| Refusal::UnknownCommand(Quoted::new(name)))?;
     let (count, arity) = (arguments.len() as i64, specification.arity);
-    if count == arity || (arity < 0 && count >= -arity) {
+    if role < specification.get_required_role() {
+        Err(Refusal::NotPermitted(specification.name))
+    } else if count == arity || (arity < 0 && count >= -arity) {
         Ok(specification.command)
     } else {
         Err(Refusal::WrongArity(specification.name))

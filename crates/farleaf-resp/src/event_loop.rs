@@ -60,6 +60,8 @@ pub(crate) struct EventLoop {
     buffer: Vec<u8>,
     completions: Vec<Completion>,
     counters: Counters,
+    /// When this thread last added to the slow log.
+    slow_logged_at: Instant,
     maintenance_interval: Duration,
     next_maintenance_at: Instant,
     /// Set by a shutdown: when the commands that are still pending are cancelled.
@@ -96,6 +98,7 @@ impl EventLoop {
             buffer: Vec::new(),
             completions: Vec::new(),
             counters: Counters::default(),
+            slow_logged_at: Instant::now(),
             maintenance_interval,
             next_maintenance_at: Instant::now(),
             cancellation_deadline: None,

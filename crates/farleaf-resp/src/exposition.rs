@@ -16,13 +16,6 @@ use crate::metrics::{Histogram, OperationCounters, Snapshot};
 use crate::scheduler::OperationKind;
 use crate::worker_metrics::{LINK_COUNTERS, WORKER_AVERAGES, WORKER_COUNTS, WORKER_TIMES};
 
-const OPERATION_LABELS: [(OperationKind, &str); 5] = [
-    (OperationKind::Get, "get"),
-    (OperationKind::Write, "write"),
-    (OperationKind::Scan, "scan"),
-    (OperationKind::DeleteRange, "delete_range"),
-    (OperationKind::Batch, "batch"),
-];
 const ERROR_CODES: [&str; 5] = ["TRYAGAIN", "UNKNOWN", "OOM", "LOST", "ERR"];
 const MEMBER_STATE_LABELS: [(MemberState, &str); 6] = [
     (MemberState::Up, "up"),
@@ -84,13 +77,13 @@ impl Scrape {
         let help = "Operations that failed, by the code of their error reply.";
         let mut family =
             encoder.encode_descriptor("operation_failures", help, None, MetricType::Counter)?;
-        for (kind, operation) in OPERATION_LABELS {
+        for kind in OperationKind::ALL {
             for code in ERROR_CODES {
                 let counts = self
                     .iter_operations(kind)
                     .filter_map(|counters| counters.failure_counts.get(code));
                 family
-                    .encode_family(&[("operation", operation), ("code", code)])?
+                    .encode_family(&[("operation", kind.get_name()), ("code", code)])?
                     .encode_counter::<NoLabelSet, u64, u64>(&counts.sum(), None)?;
             }
         }
@@ -107,7 +100,7 @@ impl Scrape {
         get_histogram: impl Fn(&OperationCounters) -> &Histogram,
     ) -> fmt::Result {
         let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
-        for (kind, operation) in OPERATION_LABELS {
+        for kind in OperationKind::ALL {
             let total = self
                 .iter_operations(kind)
                 .map(&get_histogram)
@@ -117,7 +110,7 @@ impl Scrape {
             let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(total.buckets).collect();
             let (sum, count) = (total.sum as f64 / divisor, total.buckets.iter().sum());
             family
-                .encode_family(&[("operation", operation)])?
+                .encode_family(&[("operation", kind.get_name())])?
                 .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
         }
         Ok(())

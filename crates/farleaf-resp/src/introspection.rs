@@ -8,6 +8,7 @@ use crate::metrics::Snapshot;
 use crate::parser::Arguments;
 use crate::pattern::Pattern;
 use crate::server::Shared;
+use crate::slow_log::MAX_SLOW_LOG_LENGTH;
 
 /// The Redis version that clients are told, from which they infer the protocol features.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
@@ -153,12 +154,16 @@ pub(crate) fn write_config(
         return Err(Refusal::WrongArity("config|get"));
     }
     let max_connections = shared.get_max_connections().to_string();
+    let slow_log_threshold_us = shared.options.slow_log_threshold.as_micros().to_string();
+    let max_slow_log_length = MAX_SLOW_LOG_LENGTH.to_string();
     let settings = [
         ("appendonly", "no"),
         ("databases", "1"),
         ("maxclients", &max_connections),
         ("maxmemory-policy", "noeviction"),
         ("save", ""),
+        ("slowlog-log-slower-than", &slow_log_threshold_us),
+        ("slowlog-max-len", &max_slow_log_length),
     ];
     let mut is_selected = settings.map(|_| false);
     for text in arguments.iter_from(2) {

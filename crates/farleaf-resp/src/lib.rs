@@ -43,8 +43,11 @@ mod reservation;
 mod scheduler;
 mod server;
 mod session;
+mod slow_log;
 mod transaction;
+mod users;
 mod worker_metrics;
 
 pub use farleaf_tls::TlsAcceptor;
 pub use server::{PASSWORD_VARIABLE, Server, ServerOptions, StartError};
+pub use users::{Users, UsersError};

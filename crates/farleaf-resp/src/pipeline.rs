@@ -97,7 +97,7 @@ impl Room {
 
 pub(crate) struct Pipeline {
     parser: Parser,
-    session: Session,
+    pub(crate) session: Session,
     pub(crate) scheduler: Scheduler,
     replies: Replies,
     estimate: SizeEstimate,
@@ -449,7 +449,12 @@ impl Pipeline {
             }
             Command::Range(command) => match parse_range_command(command, arguments)? {
                 (request, Some(plan)) => (request, self.replies.push_plan(plan)),
-                (request, None) => (request, Source::Operation),
+                (request, None) => {
+                    if request.is_delete() {
+                        self.session.log_range_delete(arguments);
+                    }
+                    (request, Source::Operation)
+                }
             },
             Command::Batch(_) => {
                 let mut transaction = Transaction::default();

@@ -58,6 +58,15 @@ pub(crate) enum OperationKind {
     Batch,
 }
 
+impl OperationKind {
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Get, Self::Write, Self::Scan, Self::DeleteRange, Self::Batch];
+
+    pub(crate) fn get_name(self) -> &'static str {
+        ["get", "write", "scan", "delete_range", "batch"][self as usize]
+    }
+}
+
 enum State {
     /// Boxed, because few operations wait and a request is large.
     Waiting {

@@ -16,6 +16,8 @@ use crate::descriptors::get_connection_limit;
 use crate::event_loop::EventLoop;
 use crate::http::Endpoints;
 use crate::metrics::Snapshot;
+use crate::slow_log::SlowLog;
+use crate::users::{Users, UsersError};
 
 /// The environment variable that holds the password of RESP clients.
 pub const PASSWORD_VARIABLE: &str = "FARLEAF_PASSWORD";
@@ -38,8 +40,10 @@ pub struct ServerOptions {
     pub listen: String,
     /// How to reach the pool. Its thread count is the number of event loops.
     pub client: Options,
-    /// The password of clients. Without one, `listen` must be a loopback address.
+    /// The password of the user `default`, who is an admin.
     pub password: Option<Token>,
+    /// The other users. Without any, and without a password, `listen` must be a loopback address.
+    pub users: Users,
     /// With one, clients must use TLS.
     pub tls: Option<TlsAcceptor>,
     /// The address on which to serve `/metrics` and `/ready` over HTTP.
@@ -53,6 +57,8 @@ pub struct ServerOptions {
     /// A connection is closed if it has not authenticated after this time, or if its buffers are
     /// full and it reads nothing for this time. An idle connection stays open.
     pub client_timeout: Duration,
+    /// `SLOWLOG` lists the operations that take at least this long.
+    pub slow_log_threshold: Duration,
 }
 
 impl ServerOptions {
@@ -64,11 +70,13 @@ impl ServerOptions {
             listen: listen.into(),
             client: client.with_timeout(timeout),
             password: None,
+            users: Users::default(),
             tls: None,
             metrics_listen: None,
             max_connections: 10_000,
             max_buffered_bytes_per_thread: 256 << 20,
             client_timeout: Duration::from_secs(30),
+            slow_log_threshold: Duration::from_millis(10),
         }
     }
 }
@@ -79,6 +87,9 @@ pub enum StartError {
     /// An address cannot be used, or a thread cannot be created.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// The users contradict the password.
+    #[error(transparent)]
+    Users(#[from] UsersError),
     /// A worker cannot join the pool.
     #[error(transparent)]
     Connect(#[from] ConnectError),
@@ -88,6 +99,7 @@ pub enum StartError {
 pub(crate) struct Shared {
     pub(crate) options: ServerOptions,
     pub(crate) started_at: Instant,
+    pub(crate) slow_log: SlowLog,
     pub(crate) clients: ClientList,
     /// Set before the first connection is accepted.
     max_connections: OnceLock<usize>,
@@ -130,9 +142,12 @@ impl Server {
             .with_connect_timeout(timeout.max(MIN_CONNECT_TIMEOUT))
             .with_shared_pool_identity();
         options.client.validate().map_err(ConnectError::from)?;
-        let secret_name = format!("a password ({PASSWORD_VARIABLE})");
+        if let Some(password) = options.password.take() {
+            options.users.add_default_user(password)?;
+        }
+        let secret_name = format!("a password ({PASSWORD_VARIABLE}) or users (--users-file)");
         let listener =
-            bind_listener(&options.listen, options.password.is_none().then_some(&secret_name))?;
+            bind_listener(&options.listen, options.users.is_empty().then_some(&secret_name))?;
         // Metrics hold no key or value, so they need no secret.
         let http_listener =
             options.metrics_listen.as_ref().map(|address| bind_listener(address, None));
@@ -141,6 +156,7 @@ impl Server {
         let shared = Arc::new(Shared {
             options,
             started_at: Instant::now(),
+            slow_log: SlowLog::default(),
             clients: ClientList::default(),
             max_connections: OnceLock::new(),
             snapshots: Mutex::new(vec![Arc::default(); thread_count]),

@@ -3,10 +3,6 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use farleaf_fabric::Token;
-use sha2::{Digest, Sha256};
-use subtle::ConstantTimeEq;
-
 use crate::clients::{ListedClient, parse_name};
 use crate::commands::{Command, LocalCommand, Quoted, Refusal, identify_command, is_keyword};
 use crate::encoder::{Encoder, Protocol};
@@ -14,12 +10,14 @@ use crate::introspection::{COMPATIBLE_VERSION, write_commands, write_config, wri
 use crate::parser::Arguments;
 use crate::server::Shared;
 use crate::transaction::{Transaction, TransactionState};
+use crate::users::{DEFAULT_USER, Role};
 
 pub(crate) struct Session {
     client: ListedClient,
     pub(crate) protocol: Protocol,
     /// Since when the client has had to send the password, unless it has.
     pub(crate) unauthenticated_since: Option<Instant>,
+    role: Role,
     transaction: TransactionState,
     /// `WATCH` was refused. The client may not have waited for that reply, so its next `EXEC` fails too.
     has_watched: bool,
@@ -30,15 +28,43 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) fn new(shared: &Shared, address: SocketAddr) -> Self {
-        Self {
+        let mut session = Self {
             client: shared.clients.add_client(address),
             protocol: Protocol::default(),
-            unauthenticated_since: shared.options.password.is_some().then(Instant::now),
+            unauthenticated_since: None,
+            role: Role::ReadOnly,
             transaction: TransactionState::None,
             has_watched: false,
             has_sent_hello: false,
             is_go_redis: None,
-        }
+        };
+        session.log_out(shared);
+        session
+    }
+
+    fn log_out(&mut self, shared: &Shared) {
+        let is_open = shared.options.users.is_empty();
+        self.unauthenticated_since = (!is_open).then(Instant::now);
+        self.set_user(DEFAULT_USER, if is_open { Role::Admin } else { Role::ReadOnly });
+    }
+
+    fn set_user(&mut self, name: &str, role: Role) {
+        self.role = role;
+        self.client.with_record(|record| name.clone_into(&mut record.user));
+    }
+
+    /// Returns the address and the name of the client.
+    pub(crate) fn describe_client(&self) -> (SocketAddr, String) {
+        self.client.with_record(|record| (record.address, record.name.clone()))
+    }
+
+    /// Logs who has sent the `DELRANGE` in `arguments`.
+    #[cold]
+    pub(crate) fn log_range_delete(&self, arguments: Arguments<'_>) {
+        let (client, user) =
+            self.client.with_record(|record| (record.address, record.user.clone()));
+        let [min, max] = [1, 2].map(|index| arguments.get(index).escape_ascii());
+        tracing::info!(%client, user, %min, %max, "deleting a range");
     }
 
     /// Returns whether the client may be go-redis 9, which resends a pipeline after `TRYAGAIN`. That
@@ -52,7 +78,7 @@ impl Session {
     #[inline]
     pub(crate) fn admit_command(&self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
         use LocalCommand::{Auth, Discard, Exec, Hello, Quit, Reset};
-        match identify_command(arguments) {
+        match identify_command(arguments, self.role) {
             result @ Ok(Command::Local(Quit | Reset)) => result,
             result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction() => result,
             _ if self.unauthenticated_since.is_some() => Err(Refusal::NotAuthenticated),
@@ -154,14 +180,14 @@ impl Session {
                 encoder.protocol = self.protocol;
                 self.write_hello(&mut encoder);
             }
-            (LocalCommand::Auth, 2) if shared.options.password.is_none() => {
+            (LocalCommand::Auth, 2) if shared.options.users.is_empty() => {
                 // Clients recognize the start of this message.
                 return Err(Refusal::Invalid(
                     "AUTH <password> called without any password configured for the default user",
                 ));
             }
             (LocalCommand::Auth, count @ (2 | 3)) => {
-                let user = if count == 3 { arguments.get(1) } else { b"default" };
+                let user = if count == 3 { arguments.get(1) } else { DEFAULT_USER.as_bytes() };
                 self.authenticate(user, arguments.get(count - 1), shared)?;
                 encoder.write_status("OK");
             }
@@ -170,6 +196,7 @@ impl Session {
             (LocalCommand::Client, _) => self.run_client_command(arguments, &mut encoder)?,
             (LocalCommand::Command, _) => write_commands(arguments, &mut encoder)?,
             (LocalCommand::Config, _) => write_config(arguments, shared, &mut encoder)?,
+            (LocalCommand::SlowLog, _) => shared.slow_log.run_command(arguments, &mut encoder)?,
             (LocalCommand::Select, _) if arguments.get(1) != b"0" => {
                 return Err(Refusal::Invalid("DB index is out of range: SELECT accepts only 0"));
             }
@@ -177,7 +204,7 @@ impl Session {
             (LocalCommand::Reset, _) => {
                 self.set_protocol(Protocol::default());
                 self.client.with_record(|record| record.name.clear());
-                self.unauthenticated_since = shared.options.password.is_some().then(Instant::now);
+                self.log_out(shared);
                 (self.transaction, self.has_watched) = (TransactionState::None, false);
                 encoder.write_status("RESET");
             }
@@ -216,13 +243,14 @@ impl Session {
         password: &[u8],
         shared: &Shared,
     ) -> Result<(), Refusal> {
-        // As in Valkey, the user `default` takes any password if none is set.
-        let expected = shared.options.password.as_ref();
-        if expected.is_some_and(|expected| !is_password_equal(password, expected))
-            || user != b"default"
-        {
+        let users = &shared.options.users;
+        let name = users.find_name(user);
+        let Some(role) = users.authenticate(user, password) else {
+            let (client, _) = self.describe_client();
+            tracing::warn!(%client, user = name.unwrap_or("(unknown)"), "a login has failed");
             return Err(Refusal::WrongPassword);
-        }
+        };
+        self.set_user(name.unwrap_or(DEFAULT_USER), role);
         self.unauthenticated_since = None;
         Ok(())
     }
@@ -296,6 +324,9 @@ impl Session {
         match (arguments.get(1).to_ascii_uppercase().as_slice(), arguments.len()) {
             (b"ID", 2) => encoder.write_integer(self.client.id),
             (b"INFO", 2) => self.client.write_info(encoder),
+            (b"LIST", _) if self.role < Role::Admin => {
+                return Err(Refusal::NotPermitted("client|list"));
+            }
             (b"LIST", _) => self.client.write_list(arguments, encoder)?,
             (b"GETNAME", 2) => self.client.with_record(|record| {
                 encoder
@@ -328,11 +359,4 @@ impl Session {
         }
         Ok(())
     }
-}
-
-/// Compares digests, so that the time reveals neither the content nor the length of `expected`.
-/// White space around `password` is ignored, as it was around `expected`.
-fn is_password_equal(password: &[u8], expected: &Token) -> bool {
-    let digests = [password.trim_ascii(), expected.expose_secret()].map(Sha256::digest);
-    digests[0].as_slice().ct_eq(digests[1].as_slice()).into()
 }

@@ -31,6 +31,7 @@ use crate::delegation::{
 };
 use crate::enumeration::Enumerator;
 use crate::format::node::ROOT;
+use crate::load_report::report_load_periodically;
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
 use crate::pending::RequestId;
@@ -130,6 +131,9 @@ impl Layers {
             previous_lease,
         );
         context.spawner.spawn(relocate_leaves(structure.clone(), allocator.clone()));
+        if let Some(name) = context.worker.options.name.clone() {
+            context.spawner.spawn(report_load_periodically(context.clone(), name));
+        }
         if context.worker.options.avoids_random_members {
             context.spawner.spawn(context.session.avoidance.clone().avoid_random_members());
         }

@@ -21,6 +21,7 @@ mod in_place;
 mod key;
 mod layers;
 mod link_queues;
+mod load_report;
 mod locks;
 mod lost_ranges;
 mod maintenance;

@@ -14,6 +14,8 @@ pub struct EngineOptions {
     /// Engines that have clones of one identity use one pool. Without one, an engine stays with the
     /// first pool that it finds itself.
     pub pool_identity: Option<PoolIdentity>,
+    /// With a name, the worker publishes its load for `farleaf status`.
+    pub name: Option<String>,
     /// Bound on the cache of inner nodes.
     pub cache_bytes: usize,
     /// Fills the cache in the background after joining, until it is full. On a tree of 3 billion
@@ -51,6 +53,7 @@ impl Default for EngineOptions {
         Self {
             memory_servers: Vec::new(),
             pool_identity: None,
+            name: None,
             cache_bytes: 512 << 20,
             preload_cache: false,
             timeout: Duration::from_secs(5),

@@ -121,6 +121,8 @@ impl Worker {
         let driver = Driver::new(options.get_token())?;
         let mut engine_options = options.engine.clone();
         engine_options.cache_bytes /= options.thread_count;
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        engine_options.name = Some(format!("{host_name} pid {}", std::process::id()));
         let fabric = driver.get_fabric();
         if options.uses_flow_control {
             fabric.enable_flow_control();

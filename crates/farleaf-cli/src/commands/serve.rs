@@ -10,10 +10,10 @@ use clap::Args;
 use farleaf::JoinError;
 use farleaf_resp::{PASSWORD_VARIABLE, Server, ServerOptions, TlsAcceptor};
 
-use crate::arguments::{parse_address, parse_size};
+use crate::arguments::{parse_address, parse_duration, parse_size};
 use crate::output::announce_addresses;
 use crate::pool::PoolArguments;
-use crate::secrets::read_secret;
+use crate::secrets::{read_secret, read_users_file};
 use crate::signals::StopSignals;
 
 const MAX_DEFAULT_THREADS: usize = 8;
@@ -42,6 +42,13 @@ pub(crate) struct Arguments {
     /// A file with the password of Redis clients [default: the value of FARLEAF_PASSWORD]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// A TOML file with a table for each user, which has its `password` and its `role`: read-only,
+    /// read-write or admin
+    #[arg(long, value_name = "FILE")]
+    users_file: Option<PathBuf>,
+    /// SLOWLOG lists the operations that take at least this long
+    #[arg(long, value_name = "DURATION", default_value = "10ms", value_parser = parse_duration)]
+    slowlog_threshold: Duration,
     /// A PEM file with the certificate chain. Redis clients must then use TLS
     #[arg(long, value_name = "FILE", requires = "tls_key_file")]
     tls_cert_file: Option<PathBuf>,
@@ -66,6 +73,8 @@ impl Arguments {
         let server = Server::start(ServerOptions {
             client,
             password: read_secret(self.password_file.as_deref(), PASSWORD_VARIABLE)?,
+            users: self.users_file.as_deref().map(read_users_file).transpose()?.unwrap_or_default(),
+            slow_log_threshold: self.slowlog_threshold,
             tls: (self.tls_cert_file.zip(self.tls_key_file))
                 .map(|(certificate, key)| TlsAcceptor::from_pem_files(&certificate, &key))
                 .transpose()?,

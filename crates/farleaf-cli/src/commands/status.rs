@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use farleaf::admin::{self, LossEffect, Status};
+use farleaf::admin::{self, LossEffect, MemberStatus, Status};
 
 use crate::arguments::parse_duration;
 use crate::output::{OutputArguments, print_line};
@@ -34,12 +34,12 @@ impl Arguments {
     pub(crate) fn run(self) -> Result<ExitCode> {
         let options = self.pool.create_options()?;
         let Some(interval) = self.watch else {
-            let status = admin::get_status(&options)?;
+            let status = admin::measure_status(&options)?;
             return self.output.print_verdict(&status, StatusText(&status), status.is_healthy());
         };
         let separator = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
         loop {
-            let text = match admin::get_status(&options) {
+            let text = match admin::measure_status(&options) {
                 Ok(status) => StatusText(&status).to_string(),
                 Err(error) => format!("error: {error}"),
             };
@@ -90,6 +90,7 @@ impl Display for StatusText<'_> {
             "used         {}, counting both copies",
             describe_usage(status.used_bytes, status.capacity_bytes)
         )?;
+        write_bottlenecks(formatter, status)?;
         writeln!(formatter, "live leases  {}", status.live_leases)?;
         writeln!(formatter, "epoch        {}", status.epoch)?;
         writeln!(formatter, "format level {}", describe_level(status))?;
@@ -102,6 +103,42 @@ impl Display for StatusText<'_> {
         write_zones(formatter, status)?;
         write_servers(formatter, status)
     }
+}
+
+/// Writes the slowest memory server, and the workers with the longest queues.
+fn write_bottlenecks(formatter: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Result {
+    let measured = status.memory_servers.iter().filter(|it| it.write_latency_us.is_some());
+    let mut members: Vec<&MemberStatus> = measured.collect();
+    members.sort_by_key(|member| member.write_latency_us);
+    if let Some(slowest) = members.last() {
+        writeln!(
+            formatter,
+            "slowest      {} takes {} ms per write, and the median server {} ms",
+            slowest.address.escape_debug(),
+            format_latency(slowest.write_latency_us),
+            format_latency(members[(members.len() - 1) / 2].write_latency_us),
+        )?;
+    }
+    let holders = status.workers.iter().filter(|it| it.delegated_per_second > 0);
+    if let Some(worker) = holders.max_by_key(|it| (it.delegated_queue, it.delegated_per_second)) {
+        writeln!(
+            formatter,
+            "top holder   {} commits {} writes per second for others, and {} wait for it",
+            worker.name.escape_debug(),
+            worker.delegated_per_second,
+            worker.delegated_queue,
+        )?;
+    }
+    let backlogged = status.workers.iter().filter(|it| it.admission_queue > 0);
+    if let Some(worker) = backlogged.max_by_key(|it| it.admission_queue) {
+        let (name, count) = (worker.name.escape_debug(), worker.admission_queue);
+        writeln!(formatter, "top backlog  {name} has {count} operations that wait for admission")?;
+    }
+    Ok(())
+}
+
+fn format_latency(latency_us: Option<u64>) -> String {
+    latency_us.map_or("-".to_owned(), |us| format!("{:.2}", us as f64 / 1e3))
 }
 
 fn list_warnings(status: &Status) -> Vec<String> {
@@ -162,17 +199,19 @@ fn write_servers(formatter: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Re
     };
     write!(
         formatter,
-        "{}state        primaries  backups  used",
+        "{}state        primaries  backups  read ms  write ms  used",
         format_server("memory server", "zone")
     )?;
     for member in &status.memory_servers {
         write!(
             formatter,
-            "{}{:11}  {:9}  {:7}  {}",
+            "{}{:11}  {:9}  {:7}  {:>7}  {:>8}  {}",
             format_server(&member.address, member.zone.as_deref().unwrap_or_default()),
             format!("{:?}", member.state).to_lowercase(),
             member.primary_shards,
             member.backup_shards,
+            format_latency(member.read_latency_us),
+            format_latency(member.write_latency_us),
             describe_usage(member.used_bytes, member.capacity_bytes),
         )?;
     }

@@ -3,6 +3,7 @@
 mod abandonment;
 mod backups;
 mod bench;
+mod bottlenecks;
 mod chaos;
 mod data;
 mod launchers;

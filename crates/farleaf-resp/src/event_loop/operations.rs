@@ -88,7 +88,14 @@ impl EventLoop {
         if kind == OperationKind::DeleteRange {
             self.range_deadlines.remove_request(index, completion.tag);
         }
-        self.counters.record_completion(kind, &completion, now - received_at);
+        let latency = now - received_at;
+        self.counters.record_completion(kind, &completion, latency);
+        // One entry per turn bounds the cost in an overload, when every operation is slow.
+        if latency >= self.shared.options.slow_log_threshold && self.slow_logged_at != now {
+            self.slow_logged_at = now;
+            let client = connection.pipeline.session.describe_client();
+            self.shared.slow_log.add_entry(kind.get_name(), &completion, latency, client);
+        }
         // In overload the wait for a predecessor counts, or replies would come after clients have resent.
         let is_wait_counted = kind != OperationKind::DeleteRange
             && (self.admission.has_waiters() || is_timeout(&completion.result));

@@ -11,3 +11,4 @@ mod shutdown;
 mod stock_clients;
 mod support;
 mod transactions;
+mod users;

@@ -30,7 +30,7 @@ use farleaf_fabric::Fabric;
 use farleaf_membership::JoinError;
 pub use farleaf_membership::{
     AdminError as MembershipError, ChangeError, FormatError, LossEffect, MemberState, MemberStatus,
-    RecoveryError, RecoveryRisk, Status, ZoneStatus,
+    RecoveryError, RecoveryRisk, Status, WorkerLoad, ZoneStatus,
 };
 use farleaf_tree::{CheckOptions, PoolHistory};
 pub use farleaf_tree::{CheckReport, Problem, ProblemKind, RecoveryOptions, RecoveryReport};
@@ -150,6 +150,11 @@ pub fn format_pool(options: &Options) -> Result<(), AdminError> {
 /// while members are unreachable.
 pub fn get_status(options: &Options) -> Result<Status, AdminError> {
     run_on_fabric(options, farleaf_membership::get_status)
+}
+
+/// As [`get_status`], and also measures the latency of each member and reads the load of each worker.
+pub fn measure_status(options: &Options) -> Result<Status, AdminError> {
+    run_on_fabric(options, farleaf_membership::measure_status)
 }
 
 /// As [`get_status`], at a cost that does not grow with the capacity, for periodic monitoring. Above
