@@ -17,7 +17,9 @@ fn status_names_the_slowest_memory_server() {
     pool.run(&["init"]);
     let expected = format!("slowest      {} takes ", pool.nodes[3].get_address());
     wait_until("status names the server", || pool.run(&["status"]).contains(&expected));
-    let member = &pool.create_command(&["status"]).expect_json()["memory_servers"][3];
+    let status = pool.create_command(&["status"]).expect_json();
+    let mut members = status["memory_servers"].as_array().unwrap().iter();
+    let member = members.find(|member| member["address"] == *pool.nodes[3].get_address()).unwrap();
     for field in ["read_latency_us", "write_latency_us"] {
         assert!(member[field].as_u64() >= Some(30_000), "{member}");
     }
