@@ -81,6 +81,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Splits on slow links, and with writers apart](slow-link-splits.md)
 - [A slow memory server](slow-servers.md)
 - [A slow compute server](slow-workers.md)
+- [Snapshots](snapshots.md)
 - [The processor time of a split](split-cost.md)
 - [A verdict after a stopped run](stopped-runs.md)
 - [Checking a live tree](structure-check.md)

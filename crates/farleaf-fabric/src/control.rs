@@ -1,4 +1,7 @@
-//! The control calls of a memory server. They manage access rights and never touch stored bytes.
+//! The control calls of a memory server. They manage access rights and snapshots, and interpret no stored byte.
+
+use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +44,15 @@ pub struct Epoch(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeaseId(pub u64);
 
+/// The random identity of a snapshot, which is the same on every server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
+/// A server keeps at most this many snapshots.
+pub const MAX_SNAPSHOTS: usize = 32;
+/// A snapshot ends after this time without [`Call::RenewSnapshot`].
+pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A request to change or inspect access rights. Only `Open` needs a connection without a lease;
 /// the others work on any authenticated connection and renew its lease, if it has one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +92,16 @@ pub enum Call {
     /// Tells a server that has [announced its stop](crate::wire::STOP_BIT) not to wait for the connection's
     /// lease. Answers [`Answer::Done`].
     AcceptStop,
+    /// Preserves the present contents of `ranges`, which are byte offsets of whole pages of the data region. Frames
+    /// that write to that region then wait for `ConfirmSnapshot`, for a bounded time. Answers [`Answer::Done`]
+    /// without a wait for the redo log. It is refused if the server has [`MAX_SNAPSHOTS`].
+    StartSnapshot { snapshot: SnapshotId, ranges: Vec<Range<u64>> },
+    /// Resumes the writes. Answers [`Answer::Done`] if none has reached the ranges of `snapshot` since its start.
+    ConfirmSnapshot { snapshot: SnapshotId },
+    /// Keeps `snapshot` for [`SNAPSHOT_TIMEOUT`]. Answers [`Answer::Done`] if it can still be read.
+    RenewSnapshot { snapshot: SnapshotId },
+    /// Ends `snapshot`, if it exists. Answers [`Answer::Done`].
+    ReleaseSnapshot { snapshot: SnapshotId },
 }
 
 /// The reply to a [`Call`].
@@ -106,6 +128,9 @@ pub enum Refusal {
     WrongEpoch,
     LeaseUnavailable,
     NoFreeSlot,
+    UnknownSnapshot,
+    SnapshotOutOfMemory,
+    SnapshotOutdated,
 }
 
 /// The identity, the region sizes and the zone of a server.

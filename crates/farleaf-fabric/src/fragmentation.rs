@@ -33,6 +33,9 @@ impl FragmentCursor {
             let address = address.add_offset(start as u64);
             let part = match verb {
                 Verb::Read { .. } => Verb::Read { address, length: end - start },
+                Verb::ReadSnapshot { snapshot, .. } => {
+                    Verb::ReadSnapshot { snapshot, offset: address.offset, length: end - start }
+                }
                 Verb::Write { data, .. } => Verb::Write { address, data: &data[start..end] },
                 Verb::CompareAndSwap { .. } | Verb::FetchAndAdd { .. } => verb,
             };

@@ -3,11 +3,14 @@
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
 
+use rustc_hash::FxHashMap;
+
 use crate::linearizability::check_key;
 use crate::operation::{
     Certainty, Condition, Effect, Interval, Operation, Origin, Outcome, Requirement, ValueId,
 };
 use crate::ranges::{RangeOperation, RangeSweep};
+use crate::snapshots::{check_repeated_reads, synchronize_snapshots};
 use crate::violation::{Violation, ViolationKind};
 
 /// A check stops after this many violations.
@@ -31,13 +34,16 @@ pub struct ScanPage<K> {
 pub struct History<K> {
     pub(crate) operations: Vec<(K, Operation)>,
     pub(crate) batch_count: u32,
+    /// The interval of the creation of each snapshot, by its id.
+    snapshots: FxHashMap<u64, Interval>,
     ranges: Vec<RangeOperation<K>>,
     violations: Vec<Violation>,
 }
 
 impl<K> Default for History<K> {
     fn default() -> Self {
-        Self { operations: Vec::new(), batch_count: 0, ranges: Vec::new(), violations: Vec::new() }
+        let (operations, snapshots, ranges, violations) = Default::default();
+        Self { operations, batch_count: 0, snapshots, ranges, violations }
     }
 }
 
@@ -99,9 +105,28 @@ impl<K: Ord + Clone + Debug> History<K> {
         }
         let origin = Origin::Scan(self.ranges.len() as u32);
         let operation = Operation::from_read(interval, None, origin);
-        self.ranges.push(RangeOperation { range, operation });
+        self.ranges.push(RangeOperation { range, operation, snapshot: None });
         let to_read = |(key, value)| (key, Operation::from_read(interval, Some(value), origin));
         self.operations.extend(entries.into_iter().map(to_read));
+    }
+
+    /// Records the creation of the snapshot `id`. It precedes the records of its reads.
+    pub fn record_snapshot(&mut self, interval: Interval, id: u64) {
+        self.snapshots.insert(id, interval);
+    }
+
+    /// Records a lookup in the snapshot `id`.
+    pub fn record_snapshot_get(&mut self, id: u64, key: K, value: Option<ValueId>) {
+        let range = (Bound::Included(key.clone()), Bound::Included(key.clone()));
+        let entries = Vec::from_iter(value.map(|value| (key, value)));
+        self.record_snapshot_scan(id, ScanPage { range, reverse: false, entries, is_last: true });
+    }
+
+    /// Records one page of a scan of the snapshot `id`.
+    pub fn record_snapshot_scan(&mut self, id: u64, page: ScanPage<K>) {
+        let index = self.ranges.len();
+        self.record_scan(self.snapshots[&id], page);
+        self.ranges[index..].iter_mut().for_each(|scan| scan.snapshot = Some(id));
     }
 
     /// Records a range delete. `outcome` applies to each key, and the fields of
@@ -116,7 +141,7 @@ impl<K: Ord + Clone + Debug> History<K> {
             let (requirement, origin) = (Requirement::Any, Origin::DeleteRange);
             let operation =
                 Operation::from_write(interval, requirement, Effect::Delete, outcome, origin);
-            self.ranges.push(RangeOperation { range, operation });
+            self.ranges.push(RangeOperation { range, operation, snapshot: None });
         }
     }
 
@@ -130,6 +155,7 @@ impl<K: Ord + Clone + Debug> History<K> {
     pub fn find_violations(mut self) -> Vec<Violation> {
         self.operations.sort_unstable_by(|left, right| left.0.cmp(&right.0));
         self.synchronize_batches();
+        synchronize_snapshots(&mut self.snapshots, &mut self.operations, &mut self.ranges);
         let mut sweep = RangeSweep::new(&self.ranges);
         let mut operations = Vec::new();
         for group in self.operations.chunk_by(|left, right| left.0 == right.0) {
@@ -140,7 +166,9 @@ impl<K: Ord + Clone + Debug> History<K> {
             operations.clear();
             operations.extend(group.iter().map(|(_, operation)| *operation));
             sweep.add_operations(key, &mut operations);
-            if let Err(Violation { kind, details }) = check_key(&mut operations) {
+            let result = check_repeated_reads(&self.ranges, &operations)
+                .and_then(|()| check_key(&mut operations));
+            if let Err(Violation { kind, details }) = result {
                 self.violations
                     .push(Violation { kind, details: format!("key {key:?}: {details}") });
             }

@@ -14,6 +14,7 @@
 //! - An increment is a write that depends on the state. Counters and amounts must stay below 2^40.
 //! - An atomic batch is one operation on each of its keys. Once one of its values has been read, it has
 //!   taken effect on all of them, even if its outcome was unknown.
+//! - The reads of a snapshot share one moment of its creation.
 //!
 //! Every key starts absent. Time and memory are near-linear in the number of operations and
 //! scanned entries, provided that the writes of one key have distinct values and that at most about
@@ -37,6 +38,7 @@ mod linearizability;
 mod operation;
 mod ranges;
 mod requests;
+mod snapshots;
 mod violation;
 mod writes;
 

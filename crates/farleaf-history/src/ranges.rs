@@ -12,6 +12,8 @@ use crate::operation::{Certainty, Effect, Operation, Origin};
 pub(crate) struct RangeOperation<K> {
     pub(crate) range: (Bound<K>, Bound<K>),
     pub(crate) operation: Operation,
+    /// The id of the snapshot that a scan has read.
+    pub(crate) snapshot: Option<u64>,
 }
 
 /// The position just before or just after a key, at which a range starts or ends.
@@ -40,7 +42,7 @@ impl<'a, K: Ord> RangeSweep<'a, K> {
         let mut boundaries = Vec::new();
         let mut active = BTreeSet::new();
         let mut max_duration = 0;
-        for (index, RangeOperation { range, operation }) in ranges.iter().enumerate() {
+        for (index, RangeOperation { range, operation, .. }) in ranges.iter().enumerate() {
             for (bound, is_end) in [(&range.0, false), (&range.1, true)] {
                 if let Bound::Included(key) | Bound::Excluded(key) = bound {
                     let is_after_key = matches!(bound, Bound::Included(_)) == is_end;

@@ -52,12 +52,22 @@ impl<K: Ord + Clone + Debug> History<K> {
                 .map(|(key, value)| (convert_key(key), ValueId::from_bytes(value)))
                 .collect()
         };
+        let (snapshot, request) = match request {
+            Request::AtSnapshot(handle, read) => (Some(handle.get_id()), &**read),
+            _ => (None, request),
+        };
         match (request, result) {
-            (Request::Get(_) | Request::Scan { .. }, Err(_)) => {}
+            (Request::Get(_) | Request::Scan { .. } | Request::CreateSnapshot, Err(_)) => {}
+            (Request::CreateSnapshot, Ok(Response::Snapshot(handle))) => {
+                self.record_snapshot(interval, handle.get_id());
+            }
             (Request::Count { .. } | Request::ListKeys { .. }, _) => {}
             (Request::Get(key), Ok(Response::Value(value))) => {
                 let value = value.as_deref().map(ValueId::from_bytes);
-                self.record_get(interval, convert_key(key), value);
+                match snapshot {
+                    Some(id) => self.record_snapshot_get(id, convert_key(key), value),
+                    None => self.record_get(interval, convert_key(key), value),
+                }
             }
             (Request::Write(write), _)
                 if is_failure(result) || interpret_result(write, result).is_some() =>
@@ -82,7 +92,10 @@ impl<K: Ord + Clone + Debug> History<K> {
                 }
                 let (range, entries) = (convert_range(range), convert_entries(entries));
                 let page = ScanPage { range, reverse: *reverse, entries, is_last: *is_last };
-                self.record_scan(interval, page);
+                match snapshot {
+                    Some(id) => self.record_snapshot_scan(id, page),
+                    None => self.record_scan(interval, page),
+                }
             }
             (Request::DeleteRange(range), Ok(Response::Deleted(_)) | Err(_)) => {
                 self.record_delete_range(interval, convert_range(range), outcome);

@@ -15,6 +15,9 @@ pub enum ViolationKind {
     /// A write took effect after a write to its key that began after its call had returned.
     #[error("a write that had returned took effect after a later write")]
     LateWrite,
+    /// Two reads of one key in one snapshot differ.
+    #[error("a snapshot has changed")]
+    ChangedSnapshot,
     /// A page is unordered, repeats a key, leaves its range or exceeds its limit.
     #[error("malformed scan page")]
     MalformedPage,

@@ -97,3 +97,36 @@ fn a_failed_condition_cancels_its_group_and_no_other() {
     assert_eq!(find_with(false, None, create_get(5, "a", None)), Some(ContradictoryResponse));
     assert_eq!(find_with(true, Some("x"), create_get(5, "a", None)), Some(ContradictoryResponse));
 }
+
+#[test]
+fn the_reads_of_a_snapshot_share_one_moment() {
+    use farleaf_history::{Condition, Outcome, ValueId};
+    let find_kinds = |reads: &[(&'static str, bool)]| {
+        let (mut history, value) = (History::default(), Some(ValueId::from_bytes(b"new")));
+        let outcome = Outcome::Written { applied: true, existed: None, previous: None };
+        history.record_write(
+            Interval { start: 2, end: 3 },
+            "first",
+            value,
+            Condition::Always,
+            outcome,
+        );
+        history.record_write(
+            Interval { start: 4, end: 5 },
+            "second",
+            value,
+            Condition::Always,
+            outcome,
+        );
+        history.record_snapshot(Interval { start: 1, end: 6 }, 7);
+        for &(key, is_present) in reads {
+            history.record_snapshot_get(7, key, value.filter(|_| is_present));
+        }
+        Vec::from_iter(history.find_violations().iter().map(|violation| violation.kind))
+    };
+    for [has_first, has_second] in [[false, false], [true, false], [true, true]] {
+        assert_eq!(find_kinds(&[("first", has_first), ("second", has_second)]), []);
+    }
+    assert_eq!(find_kinds(&[("first", false), ("second", true)]), [ViolationKind::NotLinearizable]);
+    assert_eq!(find_kinds(&[("first", false), ("first", true)]), [ViolationKind::ChangedSnapshot]);
+}

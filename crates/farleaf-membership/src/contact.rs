@@ -33,7 +33,7 @@ pub(super) fn send_call(
                     address: link.get_address().into(),
                     has_old_image: false,
                 },
-                Refusal::WrongEpoch | Refusal::LeaseUnavailable => JoinError::Reconfiguring,
+                _ => JoinError::Reconfiguring,
             }),
             answer => Ok(answer),
         }

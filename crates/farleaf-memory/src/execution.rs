@@ -35,6 +35,8 @@ pub struct Execution {
     verb_start: usize,
     /// Offset of the current packet in the data of the current `WRITE`.
     packet_start: usize,
+    /// Whether that packet is torn. The start of a snapshot stores its other words.
+    is_packet_torn: bool,
     /// For each word that a torn `READ` has not loaded yet, its address and its offset in `reply`.
     unloaded_words: Vec<(Address, usize)>,
     /// Empty before the first step.
@@ -49,6 +51,7 @@ impl Execution {
             frame,
             verb_start: RequestHeader::BYTES,
             packet_start: 0,
+            is_packet_torn: false,
             unloaded_words: Vec::new(),
             reply: Vec::new(),
         })
@@ -60,6 +63,11 @@ impl Execution {
         Verb::decode(&mut &self.frame[self.verb_start..self.request.body_end])
             .ok()
             .filter(|_| self.request.call.is_none())
+    }
+
+    /// See [`Request::is_suspended`].
+    pub fn is_suspended(&self, memory: &Memory, now: Timestamp) -> bool {
+        self.request.is_suspended(memory, now)
     }
 
     /// Executes one verb, one packet of a `WRITE`, or a control call.
@@ -95,18 +103,19 @@ impl Execution {
                 let address = address.add_offset(self.packet_start as u64);
                 let packet = &data[self.packet_start..packet_end];
                 let unstored_words = &mut access.unstored_words;
-                if unstored_words.is_empty() && (tearing.is_none() || packet.len() <= WORD_BYTES) {
+                if !self.is_packet_torn && (tearing.is_none() || packet.len() <= WORD_BYTES) {
                     let verb = Verb::Write { address, data: packet };
                     memory.execute_verbs(dependencies, [verb], &mut self.reply);
                 } else {
-                    if unstored_words.is_empty() {
+                    if !self.is_packet_torn {
                         let words = packet.as_chunks().0.iter().copied().map(u64::from_le_bytes);
                         unstored_words.extend(iterate_addresses(address).zip(words));
                         memory.log_unstored_words(unstored_words);
                     }
                     memory
                         .store_scattered_words(dependencies, take_subset(unstored_words, tearing));
-                    if !unstored_words.is_empty() {
+                    self.is_packet_torn = !unstored_words.is_empty();
+                    if self.is_packet_torn {
                         return Step::Torn;
                     }
                 }

@@ -21,6 +21,7 @@ impl Endpoints for MemoryEndpoints {
         let (info, leases) =
             (memory.get_info(), memory.get_lease_table(self.shared.clock.read_time()).leases);
         let live_count = leases.iter().filter(|lease| lease.ended_for_ms.is_none()).count();
+        let (snapshot_count, snapshot_bytes) = memory.measure_snapshots();
         let mut registry = Registry::with_prefix("farleaf_memory");
         let (active_count, total_load) = {
             let scaler = self.shared.lock_scaler();
@@ -36,6 +37,13 @@ impl Endpoints for MemoryEndpoints {
             ("live_leases", "Leases that have not ended", live_count as u64),
             ("used_scratch_slots", "Leases that are not released", leases.len() as u64),
             ("scratch_slots", "The limit of used_scratch_slots", info.scratch_slot_count.into()),
+            ("snapshots", "Snapshots that are not released", snapshot_count as u64),
+            ("snapshot_bytes", "The memory of their copies", snapshot_bytes as u64),
+            (
+                "snapshot_limit_bytes",
+                "The limit of snapshot_bytes",
+                memory.get_options().get_snapshot_bytes(),
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

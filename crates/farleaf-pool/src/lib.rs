@@ -18,6 +18,7 @@ mod round_trips;
 mod scratch;
 mod session;
 mod shared_reads;
+mod snapshot;
 mod table_update;
 mod witnesses;
 
@@ -35,3 +36,4 @@ pub use mailbox::{Inbox, Outbox, PeerEnd};
 pub use progress_report::{Delay, PauseSeries, ProgressReport};
 pub use recovery::Repairer;
 pub use session::{Patch, PendingRead, Session, wait_for_reply};
+pub use snapshot::{CreationFailure, PoolSnapshot, SnapshotEnd, SnapshotLinks};

@@ -162,6 +162,7 @@ pub(crate) fn write_response(encoder: &mut Encoder<'_>, response: &Response, sou
             encoder.write_integer(count.cast_signed());
         }
         Response::Keys { keys, cursor } => write_keys(encoder, keys, *cursor, |_| true),
+        Response::Snapshot(_) => unreachable!("no command creates a snapshot"),
     }
 }
 

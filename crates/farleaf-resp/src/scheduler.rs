@@ -324,7 +324,7 @@ impl Scheduler {
                 self.add_range(PendingRange::for_batch(sequence, batch));
                 OperationKind::Batch
             }
-            Request::Load(_) => unreachable!("no command loads entries"),
+            _ => unreachable!("no command has {request:?}"),
         };
         self.reserved_bytes += reserved_bytes;
         self.operations.push_back(Operation {

@@ -12,7 +12,7 @@ use farleaf_fabric::{Fabric, LeaseId, Timestamp};
 use farleaf_history::{History, Interval};
 use farleaf_tree::{
     Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error, KeyRange, Request,
-    Response, Statistics, format_pool,
+    Response, SnapshotEnd, Statistics, format_pool,
 };
 use futures::channel::oneshot;
 
@@ -372,6 +372,7 @@ impl Cluster {
         let end = self.take_stamp();
         tracing::debug!(end, "{}", describe_completion(&completion));
         match &completion.result {
+            Err(error @ Error::SnapshotEnded(SnapshotEnd::InvalidNode)) => panic!("{error}"),
             Ok(_) => self.counts.acknowledged += 1,
             Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull)) => self.counts.pool_full += 1,
             Err(Error::NotApplied(Cause::NoBackup) | Error::Incomplete(Cause::NoBackup)) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_memory::PlannedStop;
-use farleaf_tree::{Completion, Error, Request};
+use farleaf_tree::{Completion, Error, Request, Response};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
@@ -93,7 +93,7 @@ impl Load {
             });
             for completion in cluster.take_completions() {
                 self.overwrite_unknown_outcome(cluster, &completion);
-                self.completions.push(completion);
+                self.add_completion(completion);
             }
             if is_met || !is_in_time {
                 return is_met;
@@ -124,7 +124,15 @@ impl Load {
             cluster.wait_until(|cluster| cluster.get_pending_count(None) < pending_count);
         }
         cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
-        self.completions.extend(cluster.take_completions());
+        cluster.take_completions().for_each(|completion| self.add_completion(completion));
+    }
+
+    /// A snapshot goes to the workload instead, which releases it.
+    fn add_completion(&mut self, completion: Completion) {
+        match completion.result {
+            Ok(Response::Snapshot(handle)) => self.workload.add_snapshot(handle),
+            _ => self.completions.push(completion),
+        }
     }
 
     fn overwrite_unknown_outcome(&mut self, cluster: &mut Cluster, completion: &Completion) {
@@ -151,7 +159,7 @@ impl Load {
             let index = self.random.usize(..workers.len());
             if cluster.get_pending_count(Some(workers[index])) < self.concurrency {
                 let request = self.workload.generate_request();
-                if self.overwrites_unknown_outcomes {
+                if self.overwrites_unknown_outcomes && !matches!(request, Request::AtSnapshot(..)) {
                     let tag = cluster.submit(workers[index], request.clone());
                     self.submitted.insert(tag, (workers[index], request));
                 } else {

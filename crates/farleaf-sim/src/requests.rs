@@ -3,7 +3,8 @@
 use std::ops::Bound;
 
 use farleaf_tree::{
-    Bytes, Condition, Entries, Error, KeyRange, MAX_VALUE_BYTES, Request, Response, Write,
+    Bytes, Condition, Entries, Error, KeyRange, MAX_VALUE_BYTES, Request, Response, SnapshotHandle,
+    Write,
 };
 
 use crate::cluster::Cluster;
@@ -29,21 +30,48 @@ pub fn create_delete(key: &[u8]) -> Request {
 }
 
 impl Cluster {
+    /// Creates a snapshot on `worker`, which must succeed.
+    pub fn create_snapshot(&mut self, worker: HostId) -> SnapshotHandle {
+        match self.execute(worker, Request::CreateSnapshot) {
+            Ok(Response::Snapshot(handle)) => handle,
+            other => panic!("no snapshot was created: {other:?}"),
+        }
+    }
+
     /// Reads the whole index through `worker`.
     pub fn scan_all(&mut self, worker: HostId) -> Entries {
+        self.scan_pages(worker, |scan| scan).expect("a full scan succeeds")
+    }
+
+    /// Reads all of `snapshot` through `worker`.
+    pub fn scan_snapshot(
+        &mut self,
+        worker: HostId,
+        snapshot: &SnapshotHandle,
+    ) -> Result<Entries, Error> {
+        self.scan_pages(worker, |scan| Request::AtSnapshot(snapshot.clone(), Box::new(scan)))
+    }
+
+    fn scan_pages(
+        &mut self,
+        worker: HostId,
+        wrap_scan: impl Fn(Request) -> Request,
+    ) -> Result<Entries, Error> {
         let mut all_entries = Entries::default();
         loop {
             let last_key = all_entries.get_last_key().map(Bytes::from_slice);
             let range =
                 KeyRange { start: last_key.map_or(Bound::Unbounded, Bound::Excluded), ..ALL_KEYS };
-            match self.execute(worker, Request::Scan { range, reverse: false, limit: 1000 }) {
-                Ok(Response::Page { entries, is_last }) => {
+            match self
+                .execute(worker, wrap_scan(Request::Scan { range, reverse: false, limit: 1000 }))?
+            {
+                Response::Page { entries, is_last } => {
                     entries.iter().for_each(|(key, value)| all_entries.push(key, value));
                     if is_last {
-                        return all_entries;
+                        return Ok(all_entries);
                     }
                 }
-                other => panic!("a full scan failed: {other:?}"),
+                other => panic!("{other:?} answers a scan"),
             }
         }
     }

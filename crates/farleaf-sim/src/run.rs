@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{SeededBug, Timestamp};
 use farleaf_membership::{LossEffect, Status};
-use farleaf_tree::{Cause, Error};
+use farleaf_tree::{Cause, Error, Request, Response, SnapshotEnd};
 use fastrand::Rng;
 
 use crate::cluster::{Cluster, OutcomeCounts};
@@ -336,6 +336,13 @@ impl Run {
         }
         self.load.run_requests(&mut self.cluster, 0);
         self.load.completions.clear();
+        self.load.workload.snapshots.clear();
+        if self.load.workload.atomic_shape.snapshot_percent > 0
+            && let Ok(Response::Snapshot(handle)) =
+                self.cluster.execute(workers[0], Request::CreateSnapshot)
+        {
+            self.load.workload.add_snapshot(handle);
+        }
         self.load.run_requests(&mut self.cluster, FINAL_REQUESTS);
         // On a slow network, a contended request can exceed a short timeout without any fault.
         let min_timeout = 4000 * self.cluster.network.options.get_write_time();
@@ -350,6 +357,10 @@ impl Run {
                 Ok(_)
                 | Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull) | Error::NotInteger) => {
                 }
+                Err(
+                    Error::SnapshotEnded(SnapshotEnd::OutOfMemory)
+                    | Error::NotApplied(Cause::TooManySnapshots),
+                ) => {}
                 Err(
                     Error::NotApplied(Cause::Timeout)
                     | Error::OutcomeUnknown(Cause::Timeout)

@@ -1,11 +1,13 @@
 //! Random requests in the patterns that stress a tree differently.
 
 pub(crate) mod atomic;
+mod snapshots;
 
 use std::ops::{Bound, RangeBounds};
 
 use farleaf_tree::{
-    Bytes, Condition, Entries, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write,
+    Bytes, Condition, Entries, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, SnapshotHandle,
+    Write,
 };
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
@@ -85,26 +87,30 @@ pub(crate) fn choose<T: Copy>(random: &mut Rng, options: &[T]) -> T {
 /// A source of requests. Nearly every value that it writes is unique.
 pub struct Workload {
     shape: WorkloadShape,
-    /// Its increments and batches. By default it has none.
+    /// Its increments, batches and snapshots. By default it has none.
     pub atomic_shape: AtomicShape,
     random: Rng,
     /// The number of sequential keys written so far, by partition.
     key_counts: Vec<u32>,
     /// The value that each key was last asked to store, so that some comparisons succeed.
     last_values: FxHashMap<Bytes, Bytes>,
+    /// The snapshots that it reads, the newest first.
+    pub(crate) snapshots: Vec<SnapshotHandle>,
 }
 
 impl Workload {
     /// Creates a workload that draws from `random`.
     pub fn new(shape: WorkloadShape, random: Rng) -> Self {
         let key_counts = vec![0; shape.partition_count.into()];
-        let (atomic_shape, last_values) = Default::default();
-        Self { shape, atomic_shape, random, key_counts, last_values }
+        let (atomic_shape, last_values, snapshots) = Default::default();
+        Self { shape, atomic_shape, random, key_counts, last_values, snapshots }
     }
 
     /// Returns the next request.
     pub fn generate_request(&mut self) -> Request {
-        if let Some(request) = self.generate_atomic_request() {
+        if let Some(request) =
+            self.generate_snapshot_request().or_else(|| self.generate_atomic_request())
+        {
             return request;
         }
         let partition = self.random.u8(..self.shape.partition_count);

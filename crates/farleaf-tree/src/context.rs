@@ -3,10 +3,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use farleaf_fabric::{Fabric, LeaseId, Notify, Spawner, Timestamp};
-use farleaf_pool::Session;
 use farleaf_pool::layout::Pointer;
+use farleaf_pool::{PoolSnapshot, Session};
+use futures::channel::oneshot;
+use futures::future::Shared;
 
 use crate::cache::Cache;
 use crate::delay::DelayHistory;
@@ -19,6 +22,9 @@ use crate::request::{Bytes, Cause, Span};
 use crate::statistics::Statistics;
 use crate::work_queue::WorkQueue;
 
+/// A snapshot that a worker has created, and the future of the drop of its last handle.
+pub(crate) type OwnSnapshot = (Arc<PoolSnapshot>, Shared<oneshot::Receiver<()>>);
+
 /// What a worker keeps from one session to the next.
 pub(crate) struct WorkerState {
     pub(crate) options: EngineOptions,
@@ -30,6 +36,8 @@ pub(crate) struct WorkerState {
     pub(crate) saved_hints: RefCell<Vec<(Span, LeaseId)>>,
     /// The linked nodes whose downlinks were abandoned while a shard had no backup.
     pub(crate) deferred_downlinks: RefCell<BTreeSet<Pointer>>,
+    /// The snapshots that it renews.
+    pub(crate) snapshots: RefCell<Vec<OwnSnapshot>>,
     pub(crate) delays: DelayHistory,
     /// The much faster worker that locks leaves for this one.
     pub(crate) proxy: Cell<Option<LeaseId>>,

@@ -158,6 +158,7 @@ impl Engine {
             loss_record: Default::default(),
             saved_hints: RefCell::default(),
             deferred_downlinks: RefCell::default(),
+            snapshots: RefCell::default(),
             delays: Default::default(),
             proxy: Cell::default(),
             compared_peers: RefCell::default(),

@@ -13,6 +13,7 @@
 //! | `Reader` | Lookups and scans |
 //! | `enumeration` | Counts and listings of keys |
 //! | `batch` | Atomic batches, and the writes that they block |
+//! | `snapshot` | Snapshots, and their lookups and scans |
 //! | `maintenance` | Loads, range deletes, compaction and repair |
 
 use std::rc::Rc;
@@ -40,6 +41,7 @@ use crate::read::Reader;
 use crate::request::{Error, Request};
 use crate::routes::Routes;
 use crate::routes::preload::preload_cache;
+use crate::snapshot::{SnapshotOwner, SnapshotReader};
 use crate::structure::Structure;
 use crate::write::Writer;
 
@@ -65,6 +67,8 @@ pub(crate) struct Layers {
     writer: Rc<Writer>,
     enumerator: Rc<Enumerator>,
     batch_owner: Rc<BatchOwner>,
+    snapshot_owner: Rc<SnapshotOwner>,
+    snapshot_reader: Rc<SnapshotReader>,
     range_deleter: Rc<RangeDeleter>,
 }
 
@@ -144,6 +148,8 @@ impl Layers {
         }
         Rc::new(Self {
             enumerator: Enumerator::new(routes.clone()),
+            snapshot_owner: SnapshotOwner::start(context.clone()),
+            snapshot_reader: SnapshotReader::new(context.clone()),
             context,
             admission,
             delegator,
@@ -252,6 +258,8 @@ impl Layers {
                 drop(request);
                 self.range_deleter.start_range_delete(id, span);
             }
+            Request::CreateSnapshot => self.snapshot_owner.start_creation(id),
+            Request::AtSnapshot(handle, read) => self.snapshot_reader.start_read(id, handle, read),
             Request::Load(_) => {
                 self.spawner
                     .spawn(Purpose::Commit.instrument(load_entries(self.structure.clone(), id)));
@@ -270,6 +278,7 @@ impl Layers {
     /// Returns whether the lease may be released at once.
     pub(crate) async fn close(&self) -> bool {
         self.batch_owner.wait_until_idle().await;
+        self.snapshot_owner.release_snapshots().await;
         self.fabric
             .run_with_timeout(COMPACTION_TIMEOUT, self.locks.compactions.wait_until_idle())
             .await;

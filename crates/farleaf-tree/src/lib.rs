@@ -38,6 +38,7 @@ mod routes;
 mod salvage;
 mod setup;
 mod slot_table;
+mod snapshot;
 mod statistics;
 mod structure;
 mod work_queue;

@@ -65,7 +65,8 @@ impl LostRanges {
             Request::Batch(batch) => {
                 batch.get_operations().iter().any(|it| self.contains_key(it.get_key()))
             }
-            Request::Scan { .. } | Request::ListKeys { .. } => false,
+            Request::AtSnapshot(_, read) => self.refuses_request(read),
+            Request::Scan { .. } | Request::ListKeys { .. } | Request::CreateSnapshot => false,
             Request::Count { range, .. } | Request::DeleteRange(range) => {
                 range.to_span().is_some_and(|span| !self.find_overlapping(&span).is_empty())
             }
@@ -75,6 +76,7 @@ impl LostRanges {
 
     /// Ends the page of a scan before the first lost range, and fails it if no entry remains.
     pub(crate) fn limit_page(&self, request: &Request, result: &mut Result<Response, Error>) {
+        let request = if let Request::AtSnapshot(_, read) = request { read } else { request };
         let (Request::Scan { range, reverse, .. }, Ok(Response::Page { entries, is_last })) =
             (request, &mut *result)
         else {

@@ -435,7 +435,8 @@ impl PendingTable {
     pub(crate) fn mark_running(&self, id: RequestId) -> bool {
         let state = &mut *self.state.borrow_mut();
         let Some(pending) = state.find_mut(id) else { return false };
-        let weight = match pending.request {
+        let request = &pending.request;
+        let weight = match if let Request::AtSnapshot(_, read) = request { read } else { request } {
             Request::Scan { limit, .. } => {
                 1 + (limit / SCAN_ENTRIES_PER_WEIGHT).min(MAX_SCAN_WEIGHT)
             }

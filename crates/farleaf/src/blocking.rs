@@ -114,6 +114,11 @@ impl Client {
         Scan(self.0.scan_prefix(prefix), self.1.clone())
     }
 
+    /// Blocks on [`Client::create_snapshot`](crate::Client::create_snapshot).
+    pub fn create_snapshot(&self) -> Result<Snapshot, Error> {
+        Ok(Snapshot(block_on(self.0.create_snapshot())?, self.1.clone()))
+    }
+
     /// Returns the asynchronous client that shares the worker threads of this one.
     pub fn as_async(&self) -> &crate::Client {
         &self.0
@@ -124,6 +129,27 @@ impl From<crate::Client> for Client {
     fn from(client: crate::Client) -> Self {
         let guard = ExitGuard(client.watch_exit());
         Self(client, guard)
+    }
+}
+
+/// A blocking [`Snapshot`](crate::Snapshot).
+#[derive(Clone, Debug)]
+pub struct Snapshot(crate::Snapshot, ExitGuard);
+
+impl Snapshot {
+    /// Blocks on [`Snapshot::get`](crate::Snapshot::get).
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>, Error> {
+        block_on(self.0.get(key))
+    }
+
+    /// Returns an iterator over the entries that `range` had, in ascending order.
+    pub fn scan(&self, range: impl IntoKeyRange) -> Scan {
+        Scan(self.0.scan(range), self.1.clone())
+    }
+
+    /// Returns an iterator over the entries whose keys start with `prefix`, in ascending order.
+    pub fn scan_prefix(&self, prefix: impl AsRef<[u8]>) -> Scan {
+        Scan(self.0.scan_prefix(prefix), self.1.clone())
     }
 }
 

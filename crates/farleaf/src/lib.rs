@@ -41,13 +41,13 @@ pub mod testing;
 pub mod transport;
 mod worker;
 
-pub use client::{BulkLoadError, Client, Grouping, Mismatch, Scan};
+pub use client::{BulkLoadError, Client, Grouping, Mismatch, Scan, Snapshot};
 pub use farleaf_fabric::{LinkStatistics, Purpose, PurposeTraffic, Traffic};
 pub use farleaf_membership::JoinError;
 pub use farleaf_tree::{
     BatchOperation, BatchOutcome, Bytes, Cause, Completion, Condition, EngineState, Entries, Error,
     KeyRange, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request,
-    Response, Statistics, Write, WriteBatch, parse_integer,
+    Response, SnapshotEnd, SnapshotHandle, Statistics, Write, WriteBatch, parse_integer,
 };
 pub use options::{MEMORY_VARIABLE, Options, OptionsError, TOKEN_VARIABLE};
 pub use range::IntoKeyRange;

@@ -145,6 +145,9 @@ impl Dialect for FarleafDialect {
                 let (min, max) = (encode_bound(&range.start, b"-"), encode_bound(&range.end, b"+"));
                 trims.push_command(&[&[b"DELRANGE"], &min, &max], (tag, Reply::Count));
             }
+            Request::CreateSnapshot | Request::AtSnapshot(..) => {
+                unreachable!("workloads with snapshots refuse this driver")
+            }
             Request::Batch(batch) => {
                 let mut words = vec![[&b"MSET"[..]]];
                 for write in batch.get_operations().iter().filter_map(|it| it.get_write()) {

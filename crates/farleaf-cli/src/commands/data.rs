@@ -252,6 +252,9 @@ pub(crate) struct ScanArguments {
     /// Descend from the highest key
     #[arg(long)]
     reverse: bool,
+    /// Read all entries as they were at one moment
+    #[arg(long, conflicts_with = "approx")]
+    snapshot: bool,
     /// Stop after N entries
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
@@ -279,12 +282,17 @@ impl ScanArguments {
         let limit = self.limit.unwrap_or(usize::MAX);
         let is_short = limit < MIN_PARALLEL_ENTRIES || self.approx;
         self.pool.run_with_threads(if is_short { 1 } else { self.threads.get() }, |client| {
-            if self.count && self.limit.is_none() {
+            if self.count && self.limit.is_none() && !self.snapshot {
                 let count =
                     if self.approx { client.estimate_count(range) } else { client.count(range) };
                 return Ok(writeln!(io::stdout(), "{}", count?)?);
             }
-            let scan = client.scan(range).limit(limit);
+            let scan = if self.snapshot {
+                client.create_snapshot()?.scan(range)
+            } else {
+                client.scan(range)
+            };
+            let scan = scan.limit(limit);
             let mut scan = if self.reverse { scan.reverse() } else { scan };
             let mut output = io::stdout().lock();
             let mut lines = Vec::new();

@@ -30,6 +30,9 @@ pub(crate) struct DumpArguments {
     /// Leave out the key ranges that `farleaf recover` lists as lost, instead of failing
     #[arg(long)]
     skip_lost: bool,
+    /// Read each key at a different time instead of one snapshot. The dump may then hold a part of a batch
+    #[arg(long)]
+    no_snapshot: bool,
     /// The format of the file. Farleaf 0.5.0 reads versions 1 and 2, and earlier releases only version 1
     #[arg(long, value_name = "N", default_value = "3", value_parser = value_parser!(u32).range(1..=3))]
     format_version: u32,
@@ -42,10 +45,14 @@ pub(crate) struct DumpArguments {
 
 impl DumpArguments {
     pub(crate) fn run(self) -> Result<()> {
-        let Self { file: path, overwrite, skip_lost, .. } = self;
+        let Self { file: path, overwrite, skip_lost, no_snapshot: without_snapshot, .. } = self;
         let options = self.pool.create_options_with_threads(self.threads.get())?;
-        let dump_options =
-            DumpOptions { version: self.format_version.try_into()?, overwrite, skip_lost };
+        let dump_options = DumpOptions {
+            version: self.format_version.try_into()?,
+            overwrite,
+            skip_lost,
+            without_snapshot,
+        };
         let report_progress = create_byte_reporter("dumping");
         if path.as_os_str() == "-" {
             let output = refuse_terminal(

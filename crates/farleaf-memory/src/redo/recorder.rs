@@ -113,7 +113,7 @@ impl<'a> Recorder<'a> {
     #[inline]
     pub(crate) fn execute_verb(&mut self, verb: Verb<'_>, output: &mut Vec<u8>) {
         let ((address, length), result_start) = (verb.get_extent(), output.len());
-        if matches!(verb, Verb::Read { .. }) {
+        if verb.is_read() {
             self.tail = None;
         } else if self.memory.is_saved(address, length)
             && !(self.log.has_bug(SeededBug("unlogged-lock-list"))
@@ -129,7 +129,8 @@ impl<'a> Recorder<'a> {
             self.log.stamps.raise_stamps(address, length, self.dependencies.position);
         }
         self.memory.execute_verb(verb, output);
-        if output.len() > result_start {
+        // The client of a snapshot has waited for all changes that precede it.
+        if output.len() > result_start && !matches!(verb, Verb::ReadSnapshot { .. }) {
             self.dependencies.add_result(self.log, address, result_start..output.len());
         }
     }

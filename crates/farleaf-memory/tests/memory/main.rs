@@ -5,6 +5,7 @@ mod control_calls;
 mod frame_parser;
 mod images;
 mod redo;
+mod snapshots;
 mod steps;
 mod support;
 mod tcp;

@@ -23,6 +23,7 @@ use crate::support::*;
 const OPTIONS: MemoryOptions = MemoryOptions {
     max_level: farleaf_fabric::FormatLevel::LATEST,
     zone: None,
+    snapshot_bytes: None,
     capacity_bytes: 16 * PAGE_BYTES as u64 + 64,
     scratch_slot_count: 4,
     scratch_slot_bytes: 128 << 10,
@@ -137,6 +138,19 @@ fn a_read_of_a_released_slot_depends_on_the_release() {
     owner.close(Timestamp(0));
     connect(&memory).run_call(Call::Release { lease: LeaseId(1) });
     assert!(run_logged(&mut reader, &[create_read(Address { offset: 0, ..MAILBOX })]).0);
+}
+
+#[test]
+fn the_confirmation_of_a_snapshot_depends_on_the_whole_log_and_its_start_and_reads_on_nothing() {
+    let (memory, snapshot) = (create_logged_memory(), farleaf_fabric::SnapshotId(1));
+    let [mut writer, mut reader] = [1, 2].map(|id| open_connection(&memory, id));
+    run_logged(&mut writer, &[create_write(locate_data(0))]);
+    let mut creator = connect(&memory);
+    creator.run_call(Call::StartSnapshot { snapshot, ranges: Vec::from([0..4096; 1]) });
+    assert!(!creator.is_awaiting_sync());
+    creator.run_call(Call::ConfirmSnapshot { snapshot });
+    assert!(creator.is_awaiting_sync());
+    assert!(!run_logged(&mut reader, &[Verb::ReadSnapshot { snapshot, offset: 0, length: 16 }]).0);
 }
 
 #[test]

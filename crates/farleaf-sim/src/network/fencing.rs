@@ -40,6 +40,7 @@ impl Access {
     pub(super) fn from_verb(verb: Verb<'_>) -> Self {
         match verb {
             Verb::Read { address, length } => Self::Read(address, length),
+            Verb::ReadSnapshot { length, .. } => Self::Read(verb.get_extent().0, length),
             Verb::Write { address, data } => Self::Write(address, data.len()),
             Verb::FetchAndAdd { address, addend } => Self::FetchAndAdd(address, addend),
             Verb::CompareAndSwap { address, expected, new } => {

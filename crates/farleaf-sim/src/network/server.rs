@@ -14,6 +14,8 @@ use super::link_speed::InboundLimit;
 use super::{Direction, Event, Network, Pipe, ServerId, Slowdown};
 
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A suspended frame is checked again after a round trip, or after this time if that is longer.
+const SUSPENSION_INTERVAL: Duration = Duration::from_micros(100);
 /// A frame stalls for at most this long in all, so that a large one does not look like a pause.
 const MAX_STALL_ROUND_TRIPS: u32 = 6;
 
@@ -84,6 +86,9 @@ impl Network {
             return;
         }
         if !is_idle || self.start_frame(index) {
+            if self.delay_suspended_frame(index) {
+                return;
+            }
             self.execute_step(index);
             self.start_sync(server);
         }
@@ -102,6 +107,22 @@ impl Network {
         self.fencing.observe_frame(pipe.server, memory, &frame);
         pipe.execution = Some(Execution::new(memory, frame).expect("hosts send valid frames"));
         true
+    }
+
+    /// Returns whether the frame of a pipe waits for the confirmation of a snapshot.
+    fn delay_suspended_frame(&mut self, index: usize) -> bool {
+        let Pipe { server, execution, .. } = &self.pipes[index];
+        let (memory, now) = (self.get_memory(*server), self.get_server_time(*server));
+        let is_suspended =
+            execution.as_ref().zip(memory).is_some_and(|(it, memory)| it.is_suspended(memory, now));
+        if is_suspended {
+            self.pipes[index].requests.is_scheduled = true;
+            self.schedule(
+                self.now + self.options.round_trip.max(SUSPENSION_INTERVAL),
+                Event::Serve(index),
+            );
+        }
+        is_suspended
     }
 
     fn execute_step(&mut self, index: usize) {
@@ -172,6 +193,12 @@ impl Network {
             if let Some(connection) = pipe.connection.as_mut().filter(|_| is_running) {
                 connection.check_lease(server.clock.get_local_time(self.now));
             }
+        }
+        for server in self.servers.iter().filter(|server| !server.is_paused) {
+            server
+                .memory
+                .iter()
+                .for_each(|it| it.expire_snapshots(server.clock.get_local_time(self.now)));
         }
         (0..self.servers.len()).for_each(|server| self.start_sync(ServerId(server)));
         self.schedule(self.now + LEASE_CHECK_INTERVAL, Event::CheckLeases);

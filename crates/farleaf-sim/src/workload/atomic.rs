@@ -21,7 +21,7 @@ const MAX_CONCURRENCY_WITH_RESETS: usize = 24;
 /// The checker tries the subsets of the increments of a counter that have an unknown outcome together.
 const MAX_REQUESTS_PER_COUNTER: usize = 12;
 
-/// The share of increments and batches in a workload.
+/// The share of increments, batches and snapshots in a workload.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct AtomicShape {
     /// The percentage of the requests that increment or overwrite a counter.
@@ -36,6 +36,8 @@ pub struct AtomicShape {
     pub counter_count: u8,
     /// Whether counters are also overwritten and deleted.
     pub resets_counters: bool,
+    /// The percentage of the requests that create or read a snapshot.
+    pub snapshot_percent: u8,
 }
 
 impl AtomicShape {
@@ -48,8 +50,10 @@ impl AtomicShape {
             account_count: choose(random, &[4, 8, 20]),
             counter_count: (concurrency / MAX_REQUESTS_PER_COUNTER).clamp(3, 255) as u8,
             resets_counters: concurrency <= MAX_CONCURRENCY_WITH_RESETS,
+            snapshot_percent: 0,
         };
-        if random.bool() { shape } else { Self::default() }
+        let shape = if random.bool() { shape } else { Self::default() };
+        Self { snapshot_percent: choose(random, &[0, 0, 0, 3, 15]), ..shape }
     }
 
     /// Returns the batch that reads every account.
@@ -99,19 +103,33 @@ pub(super) fn create_unit_change(key: Bytes) -> Request {
     }
 }
 
-/// Panics if `request` has read the accounts, and their sum is not 0.
+/// Returns the scan of all accounts.
+pub(crate) fn create_account_scan() -> Request {
+    let start = Bound::Included(Bytes::from_slice(&[ACCOUNT_PREFIX]));
+    Request::Scan { range: KeyRange { start, end: Bound::Unbounded }, reverse: false, limit: 1000 }
+}
+
+/// Panics if `request` has read the accounts at one moment, and their sum is not 0.
 pub(crate) fn check_audit(request: &Request, result: &Result<Response, Error>) {
     let is_read = |it: &BatchOperation| matches!(it, BatchOperation::Get(key) if key.first() == Some(&ACCOUNT_PREFIX));
-    if let (Request::Batch(batch), Ok(Response::Batch(outcome))) = (request, result)
-        && batch.get_operations().iter().all(is_read)
-    {
-        let balances = Vec::from_iter(outcome.results.iter().map(|result| match result {
-            Ok(Response::Value(value)) => value.as_deref().map_or(Some(0), parse_integer),
-            _ => None,
-        }));
-        let sum: Option<i64> = balances.iter().copied().sum();
-        assert_eq!(sum, Some(0), "transfers have changed the sum of the accounts: {balances:?}");
-    }
+    let balances = match (request, result) {
+        (Request::Batch(batch), Ok(Response::Batch(outcome)))
+            if batch.get_operations().iter().all(is_read) =>
+        {
+            Vec::from_iter(outcome.results.iter().map(|result| match result {
+                Ok(Response::Value(value)) => value.as_deref().map_or(Some(0), parse_integer),
+                _ => None,
+            }))
+        }
+        (Request::AtSnapshot(_, read), Ok(Response::Page { entries, is_last: true }))
+            if **read == create_account_scan() =>
+        {
+            entries.iter().map(|(_, value)| parse_integer(value)).collect()
+        }
+        _ => return,
+    };
+    let sum: Option<i64> = balances.iter().copied().sum();
+    assert_eq!(sum, Some(0), "transfers have changed the sum of the accounts: {balances:?}");
 }
 
 impl Workload {

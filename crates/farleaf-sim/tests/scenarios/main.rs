@@ -66,6 +66,7 @@ mod skewed_writers;
 mod slow_movers;
 mod slow_replication;
 mod slow_worker;
+mod snapshots;
 mod space;
 mod stale_routes;
 mod stale_state;

@@ -1,5 +1,8 @@
 //! The limits of a request, and its errors.
 
+use farleaf_fabric::control::MAX_SNAPSHOTS;
+use farleaf_pool::SnapshotEnd;
+
 /// Largest key.
 pub const MAX_KEY_BYTES: usize = 256;
 /// Largest value.
@@ -57,6 +60,9 @@ pub enum Error {
     /// The pool has format level 3, which has no counters and no batches.
     #[error("counters and batches need a pool of format level 4: run `farleaf upgrade`")]
     UpgradeRequired,
+    /// The snapshot can no longer be read. A new one may succeed.
+    #[error("the snapshot has ended, because {0}")]
+    SnapshotEnded(SnapshotEnd),
     /// The request is invalid in another way.
     #[error("{0}")]
     InvalidRequest(&'static str),
@@ -138,6 +144,8 @@ pub enum Cause {
     DataLost,
     #[error("a restore has exclusive use of the pool: wait for it, or repeat it if it has stopped")]
     Restoring,
+    #[error("the pool has its maximum of {MAX_SNAPSHOTS} snapshots")]
+    TooManySnapshots,
     #[error("the client is closed")]
     Closed,
     #[error("the operation was cancelled, because its client has left or the server stops")]

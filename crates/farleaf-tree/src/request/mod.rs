@@ -3,9 +3,12 @@
 mod batch;
 mod error;
 mod response;
+mod snapshot;
 mod write;
 
 use std::ops::Bound;
+
+pub use farleaf_pool::SnapshotEnd;
 
 pub use self::batch::{BatchOperation, WriteBatch};
 pub use self::error::{
@@ -13,6 +16,7 @@ pub use self::error::{
 };
 use self::error::{check_key, check_value};
 pub use self::response::{BatchOutcome, Response};
+pub use self::snapshot::SnapshotHandle;
 pub(crate) use self::write::{BatchId, BatchStep, ConditionRef, WriteRef};
 pub use self::write::{Condition, Write};
 use crate::entries::Entries;
@@ -124,6 +128,10 @@ pub enum Request {
     /// Stores entries whose keys ascend strictly, not atomically, in dense leaves. It replaces
     /// existing values. The response is [`Response::Loaded`]. About 1 MiB per request is efficient.
     Load(Entries),
+    /// Preserves the state of the index at one moment during the request. The response is [`Response::Snapshot`].
+    CreateSnapshot,
+    /// Runs a [`Request::Get`] or a [`Request::Scan`] on that state. The timeout of a scan applies to each of its reads.
+    AtSnapshot(SnapshotHandle, Box<Request>),
 }
 
 impl Request {
@@ -132,7 +140,12 @@ impl Request {
     pub fn is_read(&self) -> bool {
         matches!(
             self,
-            Self::Get(_) | Self::Scan { .. } | Self::Count { .. } | Self::ListKeys { .. }
+            Self::Get(_)
+                | Self::Scan { .. }
+                | Self::Count { .. }
+                | Self::ListKeys { .. }
+                | Self::CreateSnapshot
+                | Self::AtSnapshot(..)
         )
     }
 
@@ -164,6 +177,11 @@ impl Request {
             | Self::Count { range, .. }
             | Self::ListKeys { range, .. }
             | Self::DeleteRange(range) => range.validate(),
+            Self::CreateSnapshot => Ok(()),
+            Self::AtSnapshot(_, read) => match **read {
+                Self::Get(_) | Self::Scan { .. } => read.validate(),
+                _ => Err(Error::InvalidRequest("a snapshot can only be read")),
+            },
             Self::Load(entries) => {
                 let (mut previous_key, mut is_sorted) = (None, true);
                 for (key, value) in entries.iter() {

@@ -1,6 +1,7 @@
 //! The results of requests.
 
 use super::error::Error;
+use super::snapshot::SnapshotHandle;
 use crate::entries::Entries;
 use crate::key::Bytes;
 
@@ -48,6 +49,8 @@ pub enum Response {
     Deleted(u64),
     /// Every entry is stored.
     Loaded,
+    /// A new snapshot.
+    Snapshot(SnapshotHandle),
 }
 
 /// The outcome of a [`WriteBatch`](crate::WriteBatch).

@@ -16,7 +16,10 @@ use super::dump_target::{DumpTarget, resolve_target};
 use super::{
     AdminError, connect_for_bulk_transfer, describe_file_error, estimate_status, read_pool_history,
 };
-use crate::{Cause, Error, Options, blocking};
+use crate::{Cause, Error, Options, SnapshotEnd, blocking};
+
+/// A dump to a file starts with a new snapshot this many times if a failure of a server interrupts it.
+const MAX_RESTARTS: usize = 2;
 
 /// An amount of dump data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -42,6 +45,9 @@ pub struct DumpOptions {
     pub overwrite: bool,
     /// Leave out the lost ranges, instead of failing with [`Error::DataLost`].
     pub skip_lost: bool,
+    /// Read each key at a different time. The dump then needs no memory for a snapshot and goes on after the loss
+    /// of a memory server, but may hold a part of a batch.
+    pub without_snapshot: bool,
 }
 
 /// Why an existing file may hold data that a new dump would lack.
@@ -61,8 +67,8 @@ pub enum DumpRefusal {
 
 /// Writes every entry of the pool to `path`, and calls `report_progress` after each page.
 ///
-/// The pool may be in use. The dump holds every key that was acknowledged before the call and not
-/// deleted since. The file appears, readable by its owner only, once it is complete and synced. After
+/// The pool may be in use. The dump is a [snapshot](crate::Snapshot) of one moment during the call, and starts
+/// again if a memory server loses that. The file appears, readable by its owner only, once it is complete and synced. After
 /// a failure, an existing file at `path` is unchanged, unless only the sync of its directory has failed.
 /// It replaces only a dump of the same pool that is newer than its last loss of data.
 /// With `O_TMPFILE` and `/proc`, an incomplete file has no name, so even a killed process leaves none behind.
@@ -119,11 +125,23 @@ pub fn dump_with_options(
         false => check_replacement(path, &source.origin),
     };
     check_target()?;
-    let file = DumpTarget::create(target_path).map_err(describe_failure)?;
-    let size = source.write_dump(file.as_file(), describe_failure, |size| {
-        report_progress(size);
-        check_cancellation()
-    })?;
+    let mut restart_count = 0;
+    let (file, size) = loop {
+        let file = DumpTarget::create(target_path.clone()).map_err(describe_failure)?;
+        let result = source.write_dump(file.as_file(), describe_failure, |size| {
+            report_progress(size);
+            check_cancellation()
+        });
+        match result {
+            Err(AdminError::Snapshot(error @ Error::SnapshotEnded(SnapshotEnd::Interrupted)))
+                if restart_count < MAX_RESTARTS =>
+            {
+                tracing::warn!("the dump starts again: {error}");
+                restart_count += 1;
+            }
+            result => break (file, result?),
+        }
+    };
     // The sync can take most of the time, and the commit cannot be undone.
     file.as_file().sync_all().map_err(describe_failure)?;
     check_cancellation()?;
@@ -134,7 +152,7 @@ pub fn dump_with_options(
     Ok(size)
 }
 
-/// As [`dump`], to a stream. After a failure `output` lacks the end of the dump, which a restore detects.
+/// As [`dump`], to a stream, which cannot start again. After a failure `output` lacks the end of the dump, which a restore detects.
 pub fn dump_to_writer(
     options: &Options,
     output: impl Write,
@@ -190,7 +208,7 @@ fn check_replacement(path: &Path, origin: &DumpOrigin) -> Result<(), AdminError>
 struct DumpSource<'a> {
     options: &'a Options,
     client: blocking::Client,
-    version: DumpVersion,
+    dump_options: DumpOptions,
     origin: DumpOrigin,
     lost_ranges: Vec<KeyRange>,
 }
@@ -210,7 +228,7 @@ impl<'a> DumpSource<'a> {
         }
         let node_bytes = estimate_status(options)?.used_bytes / 2;
         let origin = DumpOrigin { pool_id, loss_epoch, node_bytes, is_partial };
-        Ok(Self { options, client, version: dump_options.version, origin, lost_ranges })
+        Ok(Self { options, client, dump_options, origin, lost_ranges })
     }
 
     fn write_dump(
@@ -219,11 +237,20 @@ impl<'a> DumpSource<'a> {
         describe_failure: impl Fn(io::Error) -> AdminError + Copy,
         mut finish_page: impl FnMut(DumpSize) -> Result<(), AdminError>,
     ) -> Result<DumpSize, AdminError> {
-        let mut writer =
-            DumpWriter::new(output, self.version, &self.origin).map_err(describe_failure)?;
+        let snapshot = (!self.dump_options.without_snapshot).then(|| self.client.create_snapshot());
+        let snapshot = snapshot.transpose().map_err(AdminError::Snapshot)?;
+        let describe_error = |error| match error {
+            Error::SnapshotEnded(_) => AdminError::Snapshot(error),
+            _ => AdminError::Scan(error),
+        };
+        let mut writer = DumpWriter::new(output, self.dump_options.version, &self.origin)
+            .map_err(describe_failure)?;
         for range in list_gaps(&self.lost_ranges) {
-            let mut scan = self.client.scan(range);
-            while let Some(page) = scan.next_page().map_err(AdminError::Scan)? {
+            let mut scan = match &snapshot {
+                Some(snapshot) => snapshot.scan(range),
+                None => self.client.scan(range),
+            };
+            while let Some(page) = scan.next_page().map_err(describe_error)? {
                 let written =
                     page.iter().try_for_each(|(key, value)| writer.write_entry(key, value));
                 written.map_err(describe_failure)?;

@@ -101,6 +101,12 @@ pub enum AdminError {
     /// A dump could not read the pool.
     #[error("no dump was written, because the scan failed: {0}")]
     Scan(Error),
+    /// A dump could not create its snapshot, or that has ended. [`DumpOptions::without_snapshot`] needs none.
+    #[error(
+        "no dump was written, because it has no consistent snapshot: {0}. With --no-snapshot, a dump \
+         reads each key at a different time instead"
+    )]
+    Snapshot(Error),
     /// The caller has cancelled a dump.
     #[error("no dump was written, because it was cancelled")]
     Cancelled,

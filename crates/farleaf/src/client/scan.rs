@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response};
+use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response, SnapshotHandle};
 use futures::future::Either;
 use futures::{FutureExt, Stream};
 
@@ -35,8 +35,8 @@ const MIN_INLINE_PART_ENTRIES: usize = 768;
 /// A stream of entries in key order. It reads ahead by one page of at most about 1 MiB, and a
 /// long scan by two pages per worker thread, up to 16.
 ///
-/// It includes every key that was acknowledged before it was first polled and not deleted since. It
-/// is not a snapshot. It ends after an error, and a new scan can continue after the last key.
+/// It includes every key that was acknowledged before it was first polled and not deleted since. Only
+/// the scan of a [`Snapshot`](crate::Snapshot) reads one moment. It ends after an error, and a new scan can continue after the last key.
 ///
 /// [`Client::close`] waits for a started scan until it has ended, is dropped, or has been idle for the
 /// timeout.
@@ -58,6 +58,7 @@ const MIN_INLINE_PART_ENTRIES: usize = 768;
 #[must_use = "a scan reads nothing until it is polled"]
 pub struct Scan {
     client: Client,
+    snapshot: Option<SnapshotHandle>,
     thread_index: usize,
     is_started: bool,
     /// Keeps a closing client open, from the first read to the last.
@@ -101,6 +102,7 @@ impl Scan {
             thread_index: client.assign_thread(),
             throughput: Throughput::new(client.0.threads.options.get_timeout()),
             client,
+            snapshot: None,
             is_started: false,
             call: None,
             reads: VecDeque::new(),
@@ -112,6 +114,10 @@ impl Scan {
             page: Entries::default(),
             next_index: 0,
         }
+    }
+
+    pub(super) fn with_snapshot(self, snapshot: SnapshotHandle) -> Self {
+        Self { snapshot: Some(snapshot), ..self }
     }
 
     /// Starts at the upper bound and descends.
@@ -281,8 +287,13 @@ impl Scan {
         let (threads, limit) = (self.client.get_inboxes(), page_limit.min(self.remaining_count));
         self.thread_index =
             (self.thread_index + usize::from(self.part_entry_count > 0)) % threads.len();
-        let create_request =
-            || Request::Scan { range: range.clone(), reverse: self.is_reverse, limit };
+        let create_request = || {
+            let scan = Request::Scan { range: range.clone(), reverse: self.is_reverse, limit };
+            match self.snapshot.clone() {
+                Some(snapshot) => Request::AtSnapshot(snapshot, Box::new(scan)),
+                None => scan,
+            }
+        };
         let reply = self.client.submit_request(self.thread_index, create_request());
         let reply = match &self.call {
             Some(call) if reply.is_closed() => {

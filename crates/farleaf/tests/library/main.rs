@@ -12,6 +12,7 @@ mod model;
 mod ranges;
 mod restore_space;
 mod slow_links;
+mod snapshots;
 mod space;
 
 use std::path::Path;

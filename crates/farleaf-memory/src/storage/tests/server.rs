@@ -24,6 +24,7 @@ use crate::words::load_words;
 pub(super) const OPTIONS: MemoryOptions = MemoryOptions {
     max_level: farleaf_fabric::FormatLevel::LATEST,
     zone: None,
+    snapshot_bytes: None,
     capacity_bytes: 4 << 20,
     scratch_slot_count: 4,
     scratch_slot_bytes: 10_000,

@@ -3,11 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_membership::observe;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, Image, RequiredEvent, ServerId};
-use farleaf_tree::{Entries, MAX_BATCH_OPERATIONS, Request, WriteBatch};
+use farleaf_tree::{Entries, MAX_BATCH_OPERATIONS, Request, Response, WriteBatch};
 
 use super::{
     ENTRY_COUNT, EVICTED, SPARE, assert_unchanged_values, create_four_members, read_all_values,
@@ -105,6 +106,24 @@ fn requests_for_unresolved_leaves_fail_and_leave_no_work_behind() {
     cluster.close_worker(worker);
     cluster.wait_for_exit(&[worker]);
     cluster.check_history();
+}
+
+#[test]
+fn a_snapshot_shows_no_unresolved_leaf() {
+    for bug in [None, Some(SeededBug("snapshot-of-marked-node"))] {
+        let (mut cluster, worker, _) = interrupt_puts(1, Direction::Requests, true);
+        bug.inspect(|&bug| cluster.network.get_fabric(worker).enable_bug(bug));
+        let (values, snapshot) =
+            (read_resolved_values(&mut cluster, worker), cluster.create_snapshot(worker));
+        let read_value = |index| {
+            let lookup = Box::new(create_get(&create_key(index)));
+            match cluster.execute(worker, Request::AtSnapshot(snapshot.clone(), lookup)) {
+                Ok(Response::Value(value)) => value.map(|value| value.to_vec()),
+                _ => None,
+            }
+        };
+        assert_eq!(Vec::from_iter((0..ENTRY_COUNT).map(read_value)) == values, bug.is_none());
+    }
 }
 
 /// As for a worker that was killed before it could remove its marks.
