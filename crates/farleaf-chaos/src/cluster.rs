@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use farleaf::{Options, TOKEN_VARIABLE, admin};
+use farleaf_launcher::proxy::{Direction, Proxy};
 use farleaf_launcher::{Launcher, MemorySettings, Process};
 use tracing::level_filters::LevelFilter;
 
 use crate::faults::{Disruption, Target};
 use crate::images::{MemoryLauncher, MemoryNode};
-use crate::network::{Cut, Direction, Network, Proxy};
+use crate::network::{Cut, Network};
 use crate::protocol::{Assignment, write_message};
 use crate::recorder::Recorder;
 use crate::{COMPUTE_SUBCOMMAND, Settings};

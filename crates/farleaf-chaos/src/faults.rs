@@ -6,11 +6,11 @@ use std::fmt;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use farleaf_launcher::proxy::Direction;
 use fastrand::Rng;
 use serde::Serialize;
 
 pub(crate) use self::zones::Topology;
-use crate::network::Direction;
 
 /// A fault mostly outlasts every recovery target, so that its end does not hide a slow recovery.
 const LONG_HOLD_MS: std::ops::Range<u64> = 2500..3500;
@@ -231,7 +231,7 @@ impl Schedule {
         let hold_ms = if random.u8(..4) == 0 { SHORT_HOLD_MS } else { LONG_HOLD_MS };
         let hold = Sleep(Duration::from_millis(random.u64(hold_ms)));
         let delay = Sleep(Duration::from_millis(random.u64(..MAX_COMBINED_DELAY_MS)));
-        let one_way = random.choice([Direction::ToMemory, Direction::ToCompute]);
+        let one_way = random.choice([Direction::ToServer, Direction::ToClient]);
         let any_way = one_way.filter(|_| random.bool());
         let steps = match kind {
             ComputeKill => vec![Inject(Kill(compute)), hold],
@@ -239,7 +239,7 @@ impl Schedule {
             ComputeCut => vec![Inject(Cut(compute, None)), hold],
             ComputeCutOneWay => vec![Inject(Cut(compute, one_way)), hold],
             ComputeDelay => vec![
-                Inject(Cut(compute, Some(Direction::ToMemory))),
+                Inject(Cut(compute, Some(Direction::ToServer))),
                 Sleep(Duration::from_millis(random.u64(DELAY_MS))),
             ],
             LinkCut => {

@@ -4,26 +4,20 @@
 //! TCP does across a real partition. So every cut also tests that late frames are harmless.
 
 use std::collections::HashSet;
-use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use farleaf_launcher::proxy::{Connection, Direction, Proxy};
 use parking_lot::{Mutex, RwLock};
 use procfs::process::{FDTarget, Process};
 
-const BUFFER_BYTES: usize = 64 << 10;
+const MAX_CHUNK_BYTES: usize = 64 << 10;
 /// How often a held connection checks whether its cut has healed.
 const HEAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// One direction of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Direction {
-    ToMemory,
-    ToCompute,
-}
 
 /// A set of links that carry nothing. `None` matches every value.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,14 +42,14 @@ struct ActiveCut {
 impl ActiveCut {
     fn affects(&self, connection: &Connection, direction: Direction) -> bool {
         self.cut.direction.is_none_or(|cut_direction| cut_direction == direction)
-            && self.cut.proxies.as_ref().is_none_or(|it| it.contains(&connection.proxy.address))
+            && self.cut.proxies.as_ref().is_none_or(|it| it.contains(&connection.proxy))
             && self.cut.process_id.is_none_or(|process_id| {
                 let (known, listed_at) = &mut *self.connections.lock();
                 if *listed_at <= connection.accepted_at {
                     *listed_at = Instant::now();
                     known.extend(list_connections(process_id).unwrap_or_default());
                 }
-                known.contains(&(connection.peer.port(), connection.proxy.address.port()))
+                known.contains(&(connection.client.port(), connection.proxy.port()))
             })
     }
 }
@@ -95,96 +89,15 @@ impl Network {
 
     /// Starts a proxy for the server at `upstream` on an ephemeral port.
     pub(crate) fn start_proxy(&self, upstream: SocketAddr) -> io::Result<Proxy> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        let state = Arc::new(ProxyState {
-            network: self.clone(),
-            address: listener.local_addr()?,
-            upstream: Mutex::new(Some(upstream)),
-            is_stopped: AtomicBool::new(false),
-        });
-        let proxy = Proxy { state: state.clone() };
-        thread::spawn(move || {
-            while let Ok((stream, peer)) = listener.accept()
-                && !state.is_stopped.load(Ordering::Relaxed)
-            {
-                let connection =
-                    Connection { proxy: state.clone(), peer, accepted_at: Instant::now() };
-                thread::spawn(move || connection.serve(&stream));
-            }
-        });
-        Ok(proxy)
-    }
-}
-
-/// The stable address of one memory server. Dropping it closes the listener.
-pub(crate) struct Proxy {
-    state: Arc<ProxyState>,
-}
-
-struct ProxyState {
-    network: Network,
-    address: SocketAddr,
-    upstream: Mutex<Option<SocketAddr>>,
-    is_stopped: AtomicBool,
-}
-
-impl Proxy {
-    pub(crate) fn get_address(&self) -> SocketAddr {
-        self.state.address
+        let network = self.clone();
+        Proxy::start(upstream, MAX_CHUNK_BYTES, move |connection, direction, _| {
+            network.wait_until_open(connection, direction);
+        })
     }
 
-    /// Sends later connections to `upstream`, or closes them. The port of a killed server must not be
-    /// used, since another process may take it.
-    pub(crate) fn set_upstream(&self, upstream: Option<SocketAddr>) {
-        *self.state.upstream.lock() = upstream;
-    }
-}
-
-impl Drop for Proxy {
-    fn drop(&mut self) {
-        self.state.is_stopped.store(true, Ordering::Relaxed);
-        // The connection wakes the thread that waits in `accept`.
-        let _ = TcpStream::connect(self.state.address);
-    }
-}
-
-struct Connection {
-    proxy: Arc<ProxyState>,
-    peer: SocketAddr,
-    accepted_at: Instant,
-}
-
-impl Connection {
-    fn serve(&self, compute: &TcpStream) -> io::Result<()> {
-        self.wait_until_open(Direction::ToMemory);
-        let upstream = *self.proxy.upstream.lock();
-        let memory = upstream
-            .map_or(Err(io::ErrorKind::ConnectionRefused.into()), TcpStream::connect)
-            .inspect_err(|_| self.wait_until_open(Direction::ToCompute))?;
-        compute.set_nodelay(true)?;
-        memory.set_nodelay(true)?;
-        thread::scope(|scope| {
-            scope.spawn(|| self.forward(&memory, compute, Direction::ToCompute));
-            self.forward(compute, &memory, Direction::ToMemory);
-        });
-        Ok(())
-    }
-
-    fn forward(&self, mut source: &TcpStream, mut target: &TcpStream, direction: Direction) {
-        let mut buffer = vec![0; BUFFER_BYTES];
-        loop {
-            let length = source.read(&mut buffer).unwrap_or(0);
-            self.wait_until_open(direction);
-            if length == 0 || target.write_all(&buffer[..length]).is_err() {
-                let _ = target.shutdown(Shutdown::Both);
-                return;
-            }
-        }
-    }
-
-    fn wait_until_open(&self, direction: Direction) {
-        let cuts = self.proxy.network.cuts.read().clone();
-        for cut in cuts.iter().filter(|cut| cut.affects(self, direction)) {
+    fn wait_until_open(&self, connection: &Connection, direction: Direction) {
+        let cuts = self.cuts.read().clone();
+        for cut in cuts.iter().filter(|cut| cut.affects(connection, direction)) {
             while !cut.is_healed.load(Ordering::Relaxed) {
                 thread::sleep(HEAL_POLL_INTERVAL);
             }
@@ -194,6 +107,9 @@ impl Connection {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::net::{Ipv4Addr, TcpListener, TcpStream};
+
     use super::*;
 
     /// Returns a proxy and both ends of one connection through it.
@@ -218,7 +134,7 @@ mod tests {
         let network = Network::default();
         let (_proxy, mut compute, mut memory) = connect_through_proxy(&network);
         let process_id = Some(std::process::id());
-        let cut = Cut { process_id, proxies: None, direction: Some(Direction::ToMemory) };
+        let cut = Cut { process_id, proxies: None, direction: Some(Direction::ToServer) };
         network.add_cut(cut).unwrap();
         compute.write_all(&[1]).unwrap();
         memory.write_all(&[2]).unwrap();

@@ -11,6 +11,7 @@
 //! ```
 
 mod process;
+pub mod proxy;
 pub mod units;
 
 use std::ffi::OsString;

@@ -1,10 +1,12 @@
 //! The range delete of a closed connection while the host of `farleaf serve` is paused.
 
-use std::io::{self, BufRead, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::io::BufRead;
 use std::sync::{Arc, Mutex, RwLock};
 use std::thread;
 use std::time::{Duration, Instant};
+
+use farleaf_launcher::Node;
+use farleaf_launcher::proxy::{Direction, Proxy};
 
 use crate::overload::{Connection, pause_all_threads};
 use crate::support::{Pool, create_launcher, run_with_load, wait_until};
@@ -14,41 +16,16 @@ const PING_COUNT: usize = 10_000;
 const SERVER_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_DELAY: Duration = Duration::from_millis(40);
 
-/// Starts a proxy for the memory server at `target_address`, and returns its address. It delays each request by
-/// [`REQUEST_DELAY`], and forwards none while `stall_lock` is locked for writing.
-fn start_proxy(target_address: String, stall_lock: Arc<RwLock<()>>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || {
-        for client in listener.incoming().flatten() {
-            let (target_address, stall_lock) = (target_address.clone(), stall_lock.clone());
-            thread::spawn(move || forward_connection(&client, &target_address, &stall_lock));
-        }
-    });
-    address
-}
-
-fn forward_connection(
-    mut client: &TcpStream,
-    target_address: &str,
-    stall_lock: &RwLock<()>,
-) -> io::Result<()> {
-    let (mut server, mut buffer) = (&TcpStream::connect(target_address)?, vec![0; 4 << 20]);
-    [client, server].iter().try_for_each(|stream| stream.set_nodelay(true))?;
-    thread::scope(|scope| {
-        scope.spawn(move || {
-            _ = io::copy(&mut server, &mut client);
-            client.shutdown(Shutdown::Both)
-        });
-        while let Ok(1..) = client.peek(&mut [0]) {
+/// Starts a proxy that delays each request by [`REQUEST_DELAY`], and forwards none while `stall_lock` is locked
+/// for writing.
+fn start_proxy(server: &Node, stall_lock: Arc<RwLock<()>>) -> Proxy {
+    Proxy::start(server.get_address().parse().unwrap(), 4 << 20, move |_, direction, bytes| {
+        if direction == Direction::ToServer && !bytes.is_empty() {
             thread::sleep(REQUEST_DELAY);
             drop(stall_lock.read());
-            if client.read(&mut buffer).and_then(|it| server.write_all(&buffer[..it])).is_err() {
-                break;
-            }
         }
-        server.shutdown(Shutdown::Both)
     })
+    .unwrap()
 }
 
 /// Pauses the server and stalls its requests `lead_time` before the deadline of the delete, and requires that the
@@ -57,9 +34,8 @@ fn check_writes_during_pause(lead_time: Duration) -> bool {
     let (pool, stall_lock) = (Pool::start(3), Arc::new(RwLock::new(())));
     let (client, create_key) = (pool.connect_client(), |index| format!("old:{index:05}"));
     client.bulk_load((0..ENTRY_COUNT).map(|index| (create_key(index), [0; 1000]))).unwrap();
-    let addresses: Vec<_> = (pool.nodes.iter())
-        .map(|node| start_proxy(node.get_address().to_owned(), stall_lock.clone()))
-        .collect();
+    let proxies = Vec::from_iter(pool.nodes.iter().map(|it| start_proxy(it, stall_lock.clone())));
+    let addresses = Vec::from_iter(proxies.iter().map(|proxy| proxy.get_address().to_string()));
     let arguments = ["--threads=1".to_owned(), format!("--timeout={SERVER_TIMEOUT:?}")];
     let mut server =
         create_launcher().start_compute_servers(1, &addresses, &arguments, None).unwrap().remove(0);

@@ -1,12 +1,10 @@
 //! TLS on the links to memory servers, and a change of the token.
 
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
-use std::thread;
 
 use farleaf::{Options, admin, blocking};
 use farleaf_launcher::list_addresses;
+use farleaf_launcher::proxy::Proxy;
 use tempfile::NamedTempFile;
 
 use crate::support::{CommandAssertions, TIMEOUT, create_command, start_memory_servers};
@@ -20,41 +18,19 @@ fn write_token_file(token: &str) -> (NamedTempFile, String) {
     (file, path)
 }
 
-fn copy_and_record(mut source: &TcpStream, mut target: &TcpStream, record: &Mutex<Vec<u8>>) {
-    let mut buffer = vec![0; 64 << 10];
-    while let Ok(length @ 1..) = source.read(&mut buffer) {
-        record.lock().unwrap().extend_from_slice(&buffer[..length]);
-        if target.write_all(&buffer[..length]).is_err() {
-            break;
-        }
-    }
-    _ = target.shutdown(Shutdown::Both);
-}
-
-/// Starts a proxy for `target_address` that appends all traffic to `record`, and returns its address.
-fn start_recording_proxy(target_address: String, record: Arc<Mutex<Vec<u8>>>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || -> io::Result<()> {
-        loop {
-            let (client, server) = (listener.accept()?.0, TcpStream::connect(&target_address)?);
-            for (source, target) in [(client.try_clone()?, server.try_clone()?), (server, client)] {
-                let record = record.clone();
-                target.set_nodelay(true)?;
-                thread::spawn(move || copy_and_record(&source, &target, &record));
-            }
-        }
-    });
-    address
-}
-
 /// Writes and reads entries of several sizes, and returns whether their text was on the wire.
 fn is_traffic_readable(extra_arguments: &[&str]) -> bool {
     let (_file, path) = write_token_file("token");
     let nodes = start_memory_servers(3, &[&["--token-file", &path], extra_arguments].concat());
     let record = Arc::new(Mutex::new(Vec::new()));
-    let addresses = list_addresses(&nodes).into_iter();
-    let options = Options::new(addresses.map(|it| start_recording_proxy(it, record.clone())));
+    let proxies = Vec::from_iter(nodes.iter().map(|node| {
+        let record = record.clone();
+        Proxy::start(node.get_address().parse().unwrap(), 64 << 10, move |_, _, bytes| {
+            record.lock().unwrap().extend_from_slice(bytes);
+        })
+        .unwrap()
+    }));
+    let options = Options::new(proxies.iter().map(Proxy::get_address));
     let options = options.with_token("token").with_timeout(TIMEOUT);
     admin::format_pool(&options).unwrap();
 

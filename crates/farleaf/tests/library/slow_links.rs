@@ -1,7 +1,5 @@
 //! Calls that move more bytes than the link of their client carries within the timeout.
 
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -10,6 +8,7 @@ use std::time::{Duration, Instant};
 use farleaf::blocking::Client;
 use farleaf::testing::TestCluster;
 use farleaf::{MAX_VALUE_BYTES, Options, admin};
+use farleaf_launcher::proxy::{Connection, Proxy};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// The values take at least 4 s in each direction, and one page of a scan 0.25 s.
@@ -19,39 +18,17 @@ const LINK_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// One direction of a link, with its bytes per second and the time at which it is idle again. `None` is an unlimited rate.
 type Throttle = Arc<Mutex<Option<(f64, Instant)>>>;
 
-fn forward_bytes(mut input: &TcpStream, mut output: &TcpStream, link: &Throttle) -> io::Result<()> {
-    output.set_nodelay(true)?;
-    let mut buffer = [0; 16 << 10];
-    while let byte_count @ 1.. = input.read(&mut buffer)? {
-        let arrival_time = link.lock().unwrap().as_mut().map(|(rate, idle_at)| {
-            *idle_at =
-                Instant::now().max(*idle_at) + Duration::from_secs_f64(byte_count as f64 / *rate);
-            *idle_at
-        });
+fn start_proxy(server: &str, links: [Throttle; 2]) -> Proxy {
+    let delay_chunk = move |_: &Connection, direction, bytes: &[u8]| {
+        let arrival_time =
+            links[direction as usize].lock().unwrap().as_mut().map(|(rate, idle_at)| {
+                *idle_at = Instant::now().max(*idle_at)
+                    + Duration::from_secs_f64(bytes.len() as f64 / *rate);
+                *idle_at
+            });
         thread::sleep(arrival_time.map_or(Duration::ZERO, |time| time - Instant::now()));
-        output.write_all(&buffer[..byte_count])?;
-    }
-    Ok(())
-}
-
-/// Returns the address of a proxy for `server`.
-fn start_proxy(server: String, links: [Throttle; 2]) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || {
-        for client in listener.incoming().flatten() {
-            let Ok(server) = TcpStream::connect(&server) else { return };
-            let streams = Arc::new([client, server]);
-            for (index, link) in links.clone().into_iter().enumerate() {
-                let streams = streams.clone();
-                thread::spawn(move || {
-                    let _ = forward_bytes(&streams[index], &streams[1 - index], &link);
-                    streams[1 - index].shutdown(Shutdown::Both)
-                });
-            }
-        }
-    });
-    address
+    };
+    Proxy::start(server.parse().unwrap(), 16 << 10, delay_chunk).unwrap()
 }
 
 fn create_entries() -> impl Iterator<Item = ([u8; 4], Vec<u8>)> {
@@ -70,8 +47,10 @@ fn run_at_link_rate(rate: f64, prepare: impl FnOnce(&Client), action: impl FnOnc
     let cluster =
         TestCluster::start_unformatted(3, |server| server.memory.capacity_bytes = 64 << 20);
     let links: [Throttle; 2] = Default::default();
-    let proxies = cluster.get_addresses().iter().map(|it| start_proxy(it.clone(), links.clone()));
-    let options = Options::new(proxies).with_threads(8).with_timeout(TIMEOUT);
+    let proxies =
+        Vec::from_iter(cluster.get_addresses().iter().map(|it| start_proxy(it, links.clone())));
+    let options =
+        Options::new(proxies.iter().map(Proxy::get_address)).with_threads(8).with_timeout(TIMEOUT);
     admin::format_pool(&options).unwrap();
     let client = Client::connect(&options).unwrap();
     prepare(&client);
