@@ -12,6 +12,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use farleaf::Request;
+
 use crate::replies::MAX_MULTI_GET_BYTES;
 
 /// The commands that one connection may have pending.
@@ -31,6 +33,17 @@ pub(crate) enum Lane {
     Read,
     Write,
     Delete,
+}
+
+impl Lane {
+    #[inline]
+    pub(crate) fn for_request(request: &Request) -> Self {
+        match request.is_read() {
+            true => Self::Read,
+            false if request.is_delete() => Self::Delete,
+            false => Self::Write,
+        }
+    }
 }
 
 pub(crate) const LANES: [Lane; 3] = [Lane::Read, Lane::Write, Lane::Delete];

@@ -250,7 +250,12 @@ pub(crate) fn is_keyword(argument: &[u8], keyword: &str) -> bool {
 
 #[inline]
 pub(crate) fn find_specification(name: &[u8]) -> Option<&'static Specification> {
-    SPECIFICATIONS.iter().find(|specification| is_keyword(name, specification.name))
+    // These are the first specifications, and the only ones whose search would be noticeable.
+    match name {
+        b"GET" | b"get" => Some(&SPECIFICATIONS[0]),
+        b"SET" | b"set" => Some(&SPECIFICATIONS[1]),
+        _ => SPECIFICATIONS.iter().find(|specification| is_keyword(name, specification.name)),
+    }
 }
 
 /// Identifies a request that has a name, and checks its number of arguments and that `role` may run it.

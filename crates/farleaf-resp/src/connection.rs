@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use farleaf::{Cause, Request};
+use farleaf::Cause;
 use farleaf_socket::Socket;
 use mio::event::Event;
 
@@ -12,7 +12,6 @@ use crate::deadline::CommandTimer;
 use crate::liveness::Liveness;
 use crate::pipeline::{Pipeline, Room, StopReason, Turn};
 use crate::reservation::MAX_LOOKUP_BYTES;
-use crate::scheduler::Submission;
 use crate::server::Shared;
 
 /// Input for a closed socket resets it, which can destroy the last replies. So a closing connection
@@ -207,7 +206,7 @@ impl Connection {
 
     /// Updates the timer at the start of a turn, and fails the input that has timed out.
     #[inline]
-    fn check_timer(&mut self, turn: &Turn<'_, impl FnMut(Submission, Request)>) {
+    fn check_timer(&mut self, turn: &Turn<'_>) {
         // The wait for the client to read, or for its own range delete, does not count.
         if self.socket.get_unsent_length() > 0 || self.pipeline.scheduler.has_range_delete() {
             self.restart_timers(turn.observed_at);
@@ -216,7 +215,7 @@ impl Connection {
             self.timer.advance_start(turn.observed_at);
         }
         let started_at = self.get_timeout_start(turn.observed_at);
-        if turn.submitter.now - started_at >= turn.shared.options.client.get_timeout() {
+        if turn.step.now - started_at >= turn.shared.options.client.get_timeout() {
             self.expire_input(if turn.grant.is_admitted == [true; LANES.len()] {
                 Cause::Timeout
             } else {
@@ -234,19 +233,13 @@ impl Connection {
 
     /// Sends the complete replies with one system call, and starts commands after at most one more.
     /// Call [`Liveness::update_proof`] before it.
-    pub(crate) fn run_turn(
-        &mut self,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
-    ) -> io::Result<Progress> {
+    pub(crate) fn run_turn(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
         let progress = self.transfer_commands(turn);
         self.liveness.record_turn_end(&self.socket);
         progress
     }
 
-    fn transfer_commands(
-        &mut self,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
-    ) -> io::Result<Progress> {
+    fn transfer_commands(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
         if self.socket.is_broken() {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
@@ -254,7 +247,7 @@ impl Connection {
         let unsent_length = self.socket.get_unsent_length();
         self.socket.flush()?;
         if unsent_length == 0 || self.socket.get_unsent_length() < unsent_length {
-            self.progressed_at = turn.submitter.now;
+            self.progressed_at = turn.step.now;
         }
         self.is_stalled = false;
         self.send_replies(turn.buffer)?;
@@ -264,7 +257,7 @@ impl Connection {
 
         let awaits_reply = self.pipeline.awaits_reply();
         let is_admitted = turn.grant.is_admitted;
-        if self.liveness.is_proof_pending(&self.socket, awaits_reply, turn.submitter.now) {
+        if self.liveness.is_proof_pending(&self.socket, awaits_reply, turn.step.now) {
             turn.grant.is_admitted[Lane::Write as usize] = false;
             turn.grant.is_admitted[Lane::Delete as usize] = false;
         }
@@ -292,7 +285,7 @@ impl Connection {
         // A long write continues only while its client is connected, and the end of the stream arrives
         // only after all other input.
         let has_read_ahead = is_input_held_back
-            && self.liveness.is_proof_expiring(turn.submitter.now)
+            && self.liveness.is_proof_expiring(turn.step.now)
             && self.get_used_bytes() < turn.grant.allowed_bytes
             && self.socket.get_received_length() < limits.input_bytes
             && self.receive_ahead(&mut room, turn.grant)?;
@@ -378,7 +371,7 @@ impl Connection {
             && !self.pipeline.has_expired_input()
     }
 
-    fn create_room(&self, turn: &Turn<'_, impl FnMut(Submission, Request)>) -> Room {
+    fn create_room(&self, turn: &Turn<'_>) -> Room {
         let is_idle = !turn.is_running && self.socket.get_unsent_length() == 0;
         let min_bytes = match (is_idle, turn.grant.window) {
             (false, _) => 0,
@@ -404,7 +397,7 @@ impl Connection {
     fn receive_and_start(
         &mut self,
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
+        turn: &mut Turn<'_>,
     ) -> io::Result<StopReason> {
         let mut stop_reason = self.start_commands(room, turn);
         if stop_reason == StopReason::IncompleteInput && self.socket.is_readable() {
@@ -423,11 +416,7 @@ impl Connection {
 
     /// Receives once, and returns `true`, if `room` allows the input buffer to grow. A connection
     /// that is not admitted receives only into a buffer of the initial size.
-    fn receive_input(
-        &mut self,
-        room: &mut Room,
-        turn: &Turn<'_, impl FnMut(Submission, Request)>,
-    ) -> io::Result<bool> {
+    fn receive_input(&mut self, room: &mut Room, turn: &Turn<'_>) -> io::Result<bool> {
         let is_small = self.socket.get_input().len() < MIN_LOCAL_BYTES;
         if room.free_bytes == 0 || (turn.grant.window == 0 && !is_small) {
             return Ok(false);
@@ -465,11 +454,7 @@ impl Connection {
         Ok(())
     }
 
-    fn start_commands(
-        &mut self,
-        room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
-    ) -> StopReason {
+    fn start_commands(&mut self, room: &mut Room, turn: &mut Turn<'_>) -> StopReason {
         let mut input = self.socket.get_input();
         let stop_reason = self.pipeline.start_commands(&mut input, room, turn);
         let consumed_length = self.socket.get_input().len() - input.len();

@@ -6,8 +6,24 @@ use farleaf::Entries;
 
 /// The header and the line end of the longest value.
 const MAX_FRAMING_BYTES: usize = b"$65536\r\n\r\n".len();
-/// Covers a bulk string of 32 bytes.
+/// A bulk string of up to this many bytes is stored with moves of a fixed size.
+const MAX_SHORT_BYTES: usize = 32;
+/// Those moves stay within this many bytes.
 const SHORT_BULK_BYTES: usize = 48;
+
+/// The headers of the bulk strings of up to `MAX_SHORT_BYTES`, by length and padded with zeros.
+static SHORT_HEADERS: [[u8; 8]; MAX_SHORT_BYTES + 1] = {
+    let (mut headers, mut length) = ([[0; 8]; MAX_SHORT_BYTES + 1], 0);
+    while length < headers.len() {
+        let (tens, ones) = (b'0' + length as u8 / 10, b'0' + length as u8 % 10);
+        headers[length] = match length {
+            ..10 => [b'$', ones, b'\r', b'\n', 0, 0, 0, 0],
+            _ => [b'$', tens, ones, b'\r', b'\n', 0, 0, 0],
+        };
+        length += 1;
+    }
+    headers
+};
 
 /// The protocol version of a connection, which `HELLO` selects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,9 +56,15 @@ impl Encoder<'_> {
 
     #[inline]
     pub(crate) fn write_bulk(&mut self, value: &[u8]) {
-        self.write_length(b'$', value.len());
-        self.bytes.extend_from_slice(value);
-        self.bytes.extend_from_slice(b"\r\n");
+        if value.len() > MAX_SHORT_BYTES {
+            self.write_length(b'$', value.len());
+            self.bytes.extend_from_slice(value);
+            return self.bytes.extend_from_slice(b"\r\n");
+        }
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; SHORT_BULK_BYTES]);
+        let length = store_bulk(&mut self.bytes[start..], value);
+        self.bytes.truncate(start + length);
     }
 
     /// Writes each key and each value of `entries` as a bulk string.
@@ -52,12 +74,15 @@ impl Encoder<'_> {
         let start = self.bytes.len();
         let max_length = entries.get_byte_count() + 2 * MAX_FRAMING_BYTES * entries.len();
         self.bytes.resize(start + max_length + SHORT_BULK_BYTES, 0);
-        let (target, mut end) = (self.bytes.as_mut_slice(), start);
+        let mut rest = &mut self.bytes[start..];
         for (key, value) in entries.iter() {
-            end += store_bulk(&mut target[end..], key);
-            end += store_bulk(&mut target[end..], value);
+            let length = store_bulk(rest, key);
+            rest = &mut rest[length..];
+            let length = store_bulk(rest, value);
+            rest = &mut rest[length..];
         }
-        self.bytes.truncate(end);
+        let unused_length = rest.len();
+        self.bytes.truncate(self.bytes.len() - unused_length);
     }
 
     #[inline]
@@ -94,13 +119,7 @@ impl Encoder<'_> {
 
     #[inline]
     fn write_length(&mut self, marker: u8, length: usize) {
-        // A fixed-size append needs no `memcpy` call.
-        let [tens, ones] = format_digits(length);
-        match length {
-            ..10 => self.bytes.extend_from_slice(&[marker, ones, b'\r', b'\n']),
-            10..100 => self.bytes.extend_from_slice(&[marker, tens, ones, b'\r', b'\n']),
-            _ => self.write_line(marker, itoa::Buffer::new().format(length).as_bytes()),
-        }
+        self.write_line(marker, itoa::Buffer::new().format(length).as_bytes());
     }
 
     #[inline]
@@ -116,30 +135,27 @@ impl Encoder<'_> {
 #[inline(always)]
 fn store_bulk(target: &mut [u8], value: &[u8]) -> usize {
     match value.len() {
-        16..=32 => store_short_bulk::<16, 2>(target, value),
-        10..16 => store_short_bulk::<8, 2>(target, value),
-        8..10 => store_short_bulk::<8, 1>(target, value),
-        4..8 => store_short_bulk::<4, 1>(target, value),
+        16..=MAX_SHORT_BYTES => store_short_bulk::<16, 5>(target, value),
+        10..16 => store_short_bulk::<8, 5>(target, value),
+        8..10 => store_short_bulk::<8, 4>(target, value),
+        4..8 => store_short_bulk::<4, 4>(target, value),
         _ => store_any_bulk(target, value),
     }
 }
 
 /// As [`store_bulk`], with two moves of `N` bytes for a `value` of `N` to `2 * N` bytes.
 #[inline(always)]
-fn store_short_bulk<const N: usize, const DIGIT_COUNT: usize>(
+fn store_short_bulk<const N: usize, const HEADER_BYTES: usize>(
     target: &mut [u8],
     value: &[u8],
 ) -> usize {
-    let ([tens, ones], length) = (format_digits(value.len()), value.len());
-    let (header, body) = target[..SHORT_BULK_BYTES].split_at_mut(DIGIT_COUNT + 3);
-    match DIGIT_COUNT {
-        1 => header.copy_from_slice(&[b'$', ones, b'\r', b'\n']),
-        _ => header.copy_from_slice(&[b'$', tens, ones, b'\r', b'\n']),
-    }
+    let (target, length) = (&mut target[..SHORT_BULK_BYTES], value.len());
+    target[..8].copy_from_slice(&SHORT_HEADERS[length]);
+    let body = &mut target[HEADER_BYTES..];
     body[..N].copy_from_slice(&value[..N]);
     body[length - N..length].copy_from_slice(&value[length - N..]);
     body[length..length + 2].copy_from_slice(b"\r\n");
-    DIGIT_COUNT + 3 + length + 2
+    HEADER_BYTES + length + 2
 }
 
 fn store_any_bulk(target: &mut [u8], value: &[u8]) -> usize {
@@ -149,12 +165,6 @@ fn store_any_bulk(target: &mut [u8], value: &[u8]) -> usize {
         end += part.len();
     }
     end
-}
-
-/// Returns the last two decimal digits of `value`.
-#[inline]
-fn format_digits(value: usize) -> [u8; 2] {
-    [value / 10, value].map(|value| b'0' + (value % 10) as u8)
 }
 
 #[cfg(test)]

@@ -3,9 +3,9 @@
 mod entry;
 mod maintenance;
 mod operations;
+mod run_queue;
 mod turns;
 
-use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -23,9 +23,11 @@ use crate::fairness::Fairness;
 use crate::large_reads::LargeReadQueue;
 use crate::metrics::Counters;
 use crate::range_deadlines::RangeDeadlines;
+use crate::scheduler::Step;
 use crate::server::Shared;
 use entry::Entry;
 use operations::decode_tag;
+use run_queue::RunQueue;
 
 /// The interval at which timeouts are checked and metrics are published is this fraction of the
 /// operation timeout, within the bounds.
@@ -44,9 +46,7 @@ pub(crate) struct EventLoop {
     inbox: Inbox,
     /// Indexed by token.
     entries: Slab<Entry>,
-    run_queue: VecDeque<usize>,
-    /// The connections that get a turn after the next poll, which may sleep.
-    poll_queue: VecDeque<usize>,
+    run_queue: RunQueue,
     admission: Admission,
     fairness: Fairness,
     large_reads: LargeReadQueue,
@@ -57,6 +57,7 @@ pub(crate) struct EventLoop {
     has_timeout: [bool; LANES.len()],
     /// Whether the worker still runs operations of a cancelled entry.
     has_cancellation: bool,
+    step: Step,
     buffer: Vec<u8>,
     completions: Vec<Completion>,
     counters: Counters,
@@ -88,13 +89,13 @@ impl EventLoop {
             worker,
             inbox,
             entries: Slab::new(),
-            run_queue: VecDeque::new(),
-            poll_queue: VecDeque::new(),
+            run_queue: RunQueue::default(),
             large_reads: LargeReadQueue::default(),
             range_deadlines,
             observed_at: Instant::now(),
             has_timeout: [false; LANES.len()],
             has_cancellation: false,
+            step: Step::new(Instant::now()),
             buffer: Vec::new(),
             completions: Vec::new(),
             counters: Counters::default(),
@@ -114,19 +115,13 @@ impl EventLoop {
         while (self.cancellation_deadline)
             .is_none_or(|deadline| now < deadline + client_timeout && !self.entries.is_empty())
         {
-            let is_idle = !std::mem::take(&mut self.large_reads.has_advanced)
-                && self.run_queue.is_empty()
-                && !self.admission.can_pass_exemption();
-            let wake_at = if is_idle { self.next_maintenance_at } else { now };
-            let mut max_sleep_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
-            if !self.admission.running.is_empty() || !self.poll_queue.is_empty() {
-                max_sleep_duration = max_sleep_duration.min(MAX_BUSY_SLEEP_DURATION);
-            }
-            self.worker.poll(Some(max_sleep_duration.min(wake_at - now)))?;
-            self.run_queue.append(&mut self.poll_queue);
+            let sleep_duration = self.get_sleep_duration(now);
+            self.worker.poll(Some(sleep_duration))?;
+            self.run_queue.record_poll();
             let event_count = self.worker.get_user_events().count();
             self.observed_at = polls.record_poll(now, event_count, self.entries.len());
             now = Instant::now();
+            self.step.now = now;
             self.cancel_expired_connections();
             self.handle_events(now);
             self.handle_completions(now);
@@ -145,8 +140,8 @@ impl EventLoop {
             if self.inbox.is_closed() && self.cancellation_deadline.is_none() {
                 self.start_shutdown(now);
             }
-            for _ in 0..self.run_queue.len() {
-                let index = self.run_queue.pop_front().expect("the length was read above");
+            for _ in 0..self.run_queue.get_ready_count() {
+                let index = self.run_queue.pop_ready().expect("the count was read above");
                 self.run_connection(index, None, now);
             }
             if self.next_maintenance_at <= now {
@@ -163,9 +158,24 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Returns for how long the next poll may wait for an event.
+    fn get_sleep_duration(&mut self, now: Instant) -> Duration {
+        let turn_at = self.run_queue.find_next_time(now).unwrap_or(self.next_maintenance_at);
+        if std::mem::take(&mut self.large_reads.has_advanced) || self.admission.can_pass_exemption()
+        {
+            return Duration::ZERO;
+        }
+        let mut max_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
+        if !self.admission.running.is_empty() || self.run_queue.awaits_poll() {
+            max_duration = max_duration.min(MAX_BUSY_SLEEP_DURATION);
+        }
+        max_duration.min(turn_at.min(self.next_maintenance_at) - now)
+    }
+
     fn add_connection(&mut self, mut socket: Socket, now: Instant) -> io::Result<()> {
         let vacant = self.entries.vacant_entry();
         socket.register(self.worker.get_registry(), Token(vacant.key()))?;
+        self.run_queue.add_connection(vacant.key());
         vacant.insert(Entry::new(Connection::new(socket, &self.shared, now)?, now));
         self.counters.accepted_count += 1;
         Ok(())
@@ -189,7 +199,7 @@ impl EventLoop {
                     self.admission.record_abandonment(now);
                     self.has_cancellation |= entry.cancel_commands(usize::MAX);
                 }
-                entry.enqueue(event.token().0, &mut self.run_queue);
+                self.run_queue.push_now(event.token().0);
             }
         }
     }
@@ -216,7 +226,7 @@ impl EventLoop {
         for (index, entry) in &mut self.entries {
             if let Some(connection) = &mut entry.connection {
                 connection.pipeline.close();
-                entry.enqueue(index, &mut self.run_queue);
+                self.run_queue.push_now(index);
             }
         }
     }

@@ -167,8 +167,18 @@ impl Parser {
 }
 
 /// Parses the decimal length after the marker at `start`. Returns it and the end of its line.
-#[inline]
+#[inline(always)]
 fn parse_header(input: &[u8], start: usize) -> Result<Option<(usize, usize)>, ProtocolError> {
+    match input.get(start + 1..).and_then(<[u8]>::first_chunk) {
+        Some([ones @ b'0'..=b'9', b'\r', b'\n', _]) => Ok(Some(((ones - b'0').into(), start + 4))),
+        Some([tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n']) => {
+            Ok(Some(((10 * (tens - b'0') + (ones - b'0')).into(), start + 5)))
+        }
+        _ => parse_any_header(input, start),
+    }
+}
+
+fn parse_any_header(input: &[u8], start: usize) -> Result<Option<(usize, usize)>, ProtocolError> {
     let mut length: usize = 0;
     let mut position = start + 1;
     loop {

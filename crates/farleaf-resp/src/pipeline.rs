@@ -16,7 +16,7 @@ use crate::replies::Replies;
 use crate::reply_format::{ReplyPlan, Source};
 use crate::requests::{check_key, create_key_request, parse_single_key};
 use crate::reservation::{SizeEstimate, measure_result, truncate_page};
-use crate::scheduler::{OperationResult, Scheduler, Sequence, Submission, Submitter};
+use crate::scheduler::{OperationResult, Scheduler, Sequence, Step};
 use crate::server::Shared;
 use crate::session::Session;
 use crate::transaction::Transaction;
@@ -47,7 +47,7 @@ const UNAUTHENTICATED_LIMITS: Limits =
     Limits { request_bytes: 16 << 10, unsent_bytes: 16 << 10, input_bytes: 16 << 10 };
 
 /// What a connection needs from its event loop for one turn.
-pub(crate) struct Turn<'a, F: FnMut(Submission, Request)> {
+pub(crate) struct Turn<'a> {
     pub(crate) shared: &'a Shared,
     /// The events before this time have been handled.
     pub(crate) observed_at: Instant,
@@ -58,7 +58,7 @@ pub(crate) struct Turn<'a, F: FnMut(Submission, Request)> {
     pub(crate) is_running: bool,
     /// Whether no large read of another connection is ahead in the queue.
     pub(crate) can_run_large_read: bool,
-    pub(crate) submitter: Submitter<F>,
+    pub(crate) step: &'a mut Step,
     /// A buffer that all connections of the thread share.
     pub(crate) buffer: &'a mut Vec<u8>,
 }
@@ -271,16 +271,16 @@ impl Pipeline {
         &mut self,
         input: &mut &[u8],
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
+        turn: &mut Turn<'_>,
     ) -> StopReason {
         if self.scheduler.has_deferred_lookup() {
             if let Some(cause) = self.lookup_expiry_cause.take() {
-                self.scheduler.fail_deferred_lookups(cause, &mut turn.submitter);
+                self.scheduler.fail_deferred_lookups(cause, turn.step);
             } else if turn.grant.window > 0 {
                 room.take_bytes(self.scheduler.resume_lookups(
                     room.free_bytes,
                     self.read_timer.limit_start(room.started_at),
-                    &mut turn.submitter,
+                    turn.step,
                 ));
             }
             if self.scheduler.has_deferred_lookup() {
@@ -347,7 +347,7 @@ impl Pipeline {
         sequence: Sequence,
         mut result: OperationResult,
         free_bytes: usize,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
+        step: &mut Step,
     ) {
         self.estimate.record_result(&result);
         let allowed_bytes = self.scheduler.get_reservation(sequence) + free_bytes;
@@ -362,7 +362,7 @@ impl Pipeline {
                 _ => {}
             }
         }
-        self.scheduler.finish_operation(sequence, result, submitter);
+        self.scheduler.finish_operation(sequence, result, step);
     }
 
     /// Appends the replies that are complete to `output`, until that has `max_length` bytes. The
@@ -396,7 +396,7 @@ impl Pipeline {
         &mut self,
         input: &[u8],
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
+        turn: &mut Turn<'_>,
     ) -> Result<bool, Refusal> {
         let arguments = self.parser.get_arguments(input);
         if let Some((command, index)) = self.remaining_keys {
@@ -493,7 +493,7 @@ impl Pipeline {
         command: Command,
         input: &[u8],
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
+        turn: &mut Turn<'_>,
     ) -> Result<bool, Refusal> {
         if self.has_expired_input() {
             return Err(Refusal::Expired(Error::NotApplied(self.expiry_cause)));
@@ -532,18 +532,18 @@ impl Pipeline {
         reserved_bytes: usize,
         request: Request,
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
+        turn: &mut Turn<'_>,
     ) {
         let earlier_bytes = self.scheduler.get_reserved_bytes();
         if self.has_expired_input() {
-            self.scheduler.push_failure(Error::NotApplied(self.expiry_cause), turn.submitter.now);
+            self.scheduler.push_failure(Error::NotApplied(self.expiry_cause), turn.step.now);
             self.expired_count += 1;
         } else {
             let started_at = match self.replies.get_reply_count() {
                 1 => self.read_timer.limit_start(room.started_at),
                 _ => room.started_at,
             };
-            self.scheduler.push_request(request, reserved_bytes, started_at, &mut turn.submitter);
+            self.scheduler.push_request(request, reserved_bytes, started_at, turn.step);
         }
         room.take_bytes(self.scheduler.get_reserved_bytes() - earlier_bytes);
         room.shortens_page = false;

@@ -3,6 +3,7 @@
 use std::ops::Bound;
 
 use farleaf::{Bytes, IntoKeyRange, KeyRange, MAX_KEY_BYTES, Request, keys};
+use farleaf_tree::copy_bytes;
 
 use crate::commands::{Quoted, RangeCommand, Refusal, is_keyword};
 use crate::cursor::{CURSOR_MARKER, decode_cursor};
@@ -118,8 +119,8 @@ fn parse_range(arguments: Arguments<'_>) -> Result<KeyRange, Refusal> {
 fn parse_bound(argument: &[u8]) -> Result<Bound<Bytes>, Refusal> {
     match argument {
         b"-" | b"+" => Ok(Bound::Unbounded),
-        [b'[', key @ ..] => Ok(Bound::Included(Bytes::from_slice(check_key(key)?))),
-        [b'(', key @ ..] => Ok(Bound::Excluded(Bytes::from_slice(check_key(key)?))),
+        [b'[', key @ ..] => Ok(Bound::Included(copy_bytes(check_key(key)?))),
+        [b'(', key @ ..] => Ok(Bound::Excluded(copy_bytes(check_key(key)?))),
         [CURSOR_MARKER, digits @ ..] => {
             let key = decode_cursor(digits).ok_or(Refusal::Invalid("the cursor is malformed"))?;
             check_key(&key)?;

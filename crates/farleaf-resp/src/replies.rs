@@ -136,21 +136,24 @@ impl Replies {
                 }
                 Source::Keys(command, key_count) => {
                     while self.aggregate.result_count < key_count {
-                        let Some(result) = scheduler.pop_result() else { return };
+                        let Some(result) = scheduler.get_oldest_result() else { return };
                         self.aggregate.add_result(command, result, &mut encoder);
+                        scheduler.remove_oldest();
                     }
                     let aggregate = std::mem::take(&mut self.aggregate);
                     aggregate.start_reply(command, &mut encoder).map(|rest| self.remainder = rest)
                 }
-                Source::Planned => {
-                    let Some(result) = scheduler.pop_result() else { return };
-                    let plan = self.plans.pop_front().expect("push_plan has returned the source");
-                    result.map(|response| plan.write_response(&mut encoder, &response))
+                _ => {
+                    let Some(result) = scheduler.get_oldest_result() else { return };
+                    let plan = self.plans.pop_front_if(|_| matches!(source, Source::Planned));
+                    let outcome =
+                        result.as_ref().map_err(Error::clone).map(|response| match plan {
+                            Some(plan) => plan.write_response(&mut encoder, response),
+                            None => write_response(&mut encoder, response, source),
+                        });
+                    scheduler.remove_oldest();
+                    outcome
                 }
-                _ => match scheduler.pop_result() {
-                    None => return,
-                    Some(result) => result.map(|it| write_response(&mut encoder, &it, source)),
-                },
             };
             if let Err(error) = outcome {
                 let precedes_writes =
@@ -174,11 +177,11 @@ impl Aggregate {
     fn add_result(
         &mut self,
         command: KeysCommand,
-        result: OperationResult,
+        result: &OperationResult,
         encoder: &mut Encoder<'_>,
     ) {
         self.result_count += 1;
-        self.measured_bytes += OPERATION_BYTES + measure_result(&result);
+        self.measured_bytes += OPERATION_BYTES + measure_result(result);
         match result {
             Ok(Response::Value(value))
                 if command == KeysCommand::MultiGet && self.error.is_none() =>
@@ -193,13 +196,13 @@ impl Aggregate {
                 }
             }
             Ok(response) => {
-                self.found_count += i64::from(has_found_key(&response));
+                self.found_count += i64::from(has_found_key(response));
                 self.may_have_applied |=
                     matches!(response, Response::Written { existed: true, .. });
             }
             Err(error) => {
                 self.may_have_applied |= error.may_have_applied();
-                self.error.get_or_insert(error);
+                self.error.get_or_insert_with(|| error.clone());
                 self.encoded_values = ByteQueue::default();
             }
         }
@@ -242,7 +245,7 @@ mod tests {
     use farleaf::{Bytes, Cause, Condition, Request, Write};
 
     use super::*;
-    use crate::scheduler::tests::create_submitter;
+    use crate::scheduler::tests::create_step;
 
     fn encode_keys_reply(command: KeysCommand, results: Vec<OperationResult>) -> String {
         let (mut replies, mut scheduler) = (Replies::default(), Scheduler::default());
@@ -254,9 +257,9 @@ mod tests {
                 Request::Get(Bytes::new()),
                 0,
                 Instant::now(),
-                &mut create_submitter(|_, _| {}),
+                &mut create_step(),
             );
-            scheduler.finish_operation(sequence, result, &mut create_submitter(|_, _| {}));
+            scheduler.finish_operation(sequence, result, &mut create_step());
             replies.encode_complete(&mut scheduler, false, &mut output, usize::MAX);
         }
         String::from_utf8(output).unwrap()
@@ -285,10 +288,10 @@ mod tests {
                     Request::Write(write),
                     0,
                     Instant::now(),
-                    &mut create_submitter(|_, _| {}),
+                    &mut create_step(),
                 );
                 if let Some(result) = result {
-                    scheduler.finish_operation(sequence, result, &mut create_submitter(|_, _| {}));
+                    scheduler.finish_operation(sequence, result, &mut create_step());
                 }
             }
             let mut output = Vec::new();

@@ -1,8 +1,7 @@
 //! Translates the arguments of the commands on single keys into index requests.
 
-use farleaf::{
-    Bytes, Condition, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write, parse_integer,
-};
+use farleaf::{Condition, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write, parse_integer};
+use farleaf_tree::copy_bytes;
 
 use crate::commands::{KeyCommand, KeysCommand, Quoted, Refusal, is_keyword};
 use crate::parser::Arguments;
@@ -32,7 +31,7 @@ pub(crate) fn parse_single_key(
     command: KeyCommand,
     arguments: Arguments<'_>,
 ) -> Result<(Request, Source), Refusal> {
-    let copy_key = || check_key(arguments.get(1)).map(Bytes::from_slice);
+    let copy_key = || check_key(arguments.get(1)).map(copy_bytes);
     let (write, source) = match command {
         KeyCommand::Get => return Ok((Request::Get(copy_key()?), Source::Operation)),
         KeyCommand::Describe(property) => {
@@ -64,15 +63,15 @@ fn parse_increment(arguments: Arguments<'_>, is_negated: bool) -> Result<Write, 
     let amount = amount.ok_or(Refusal::Invalid("value is not an integer or out of range"))?;
     let amount = if is_negated { amount.checked_neg() } else { Some(amount) };
     let amount = amount.ok_or(Refusal::Invalid("decrement would overflow"))?;
-    Ok(Write::for_increment(Bytes::from_slice(check_key(arguments.get(1))?), amount))
+    Ok(Write::for_increment(copy_bytes(check_key(arguments.get(1))?), amount))
 }
 
 /// `SET key value [NX | XX | IFEQ old] [GET]`
 #[inline]
 fn parse_set(arguments: Arguments<'_>) -> Result<Write, Refusal> {
     let mut write = Write {
-        key: Bytes::from_slice(check_key(arguments.get(1))?),
-        value: Some(Bytes::from_slice(check_value(arguments.get(2))?)),
+        key: copy_bytes(check_key(arguments.get(1))?),
+        value: Some(copy_bytes(check_value(arguments.get(2))?)),
         condition: Condition::Always,
         return_previous: false,
     };
@@ -105,7 +104,7 @@ fn parse_set(arguments: Arguments<'_>) -> Result<Write, Refusal> {
 
 /// Returns the request of `command` for one of its keys, which was checked.
 pub(crate) fn create_key_request(command: KeysCommand, key: &[u8]) -> Request {
-    let key = Bytes::from_slice(key);
+    let key = copy_bytes(key);
     match command {
         KeysCommand::MultiGet | KeysCommand::Exists => Request::Get(key),
         KeysCommand::Delete => Request::Write(Write::for_delete(key)),

@@ -20,6 +20,7 @@ use std::time::Instant;
 
 use farleaf::{Bytes, Cause, Error, Request, Response};
 use farleaf_fabric::prefetch;
+use farleaf_tree::{copy_bytes, push_created};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
@@ -33,20 +34,26 @@ pub(crate) type Sequence = u32;
 pub(crate) type OperationResult = Result<Response, Error>;
 
 /// An operation that is to run now.
-#[derive(Clone, Copy)]
 pub(crate) struct Submission {
+    pub(crate) request: Request,
     pub(crate) sequence: Sequence,
     /// When its timeout began.
     pub(crate) started_at: Instant,
     pub(crate) reserved_bytes: usize,
 }
 
-/// The time of a step, and the function that runs the operations which that step starts.
-pub(crate) struct Submitter<F: FnMut(Submission, Request)> {
+/// One turn or completion of a connection, and the operations that it starts.
+pub(crate) struct Step {
     pub(crate) now: Instant,
     /// The memory that lookups may reserve to join a combined write.
     pub(crate) combining_bytes: usize,
-    pub(crate) submit: F,
+    pub(crate) submissions: Vec<Submission>,
+}
+
+impl Step {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { now, combining_bytes: 0, submissions: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -240,15 +247,11 @@ impl Scheduler {
 
     /// Fails the deferred lookups as not applied, for `cause`.
     #[cold]
-    pub(crate) fn fail_deferred_lookups(
-        &mut self,
-        cause: Cause,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
-    ) {
+    pub(crate) fn fail_deferred_lookups(&mut self, cause: Cause, step: &mut Step) {
         for index in 0..self.operations.len() {
             if matches!(self.operations[index].state, State::Deferred) {
                 let sequence = self.get_sequence(index);
-                self.finish_operation(sequence, Err(Error::NotApplied(cause)), submitter);
+                self.finish_operation(sequence, Err(Error::NotApplied(cause)), step);
             }
         }
         self.deferred_count = 0;
@@ -261,7 +264,7 @@ impl Scheduler {
         &mut self,
         free_bytes: usize,
         started_at: Instant,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
+        step: &mut Step,
     ) -> usize {
         let mut added_bytes = 0;
         for (index, operation) in (0..).zip(&mut self.operations) {
@@ -273,14 +276,13 @@ impl Scheduler {
                 operation.reserved_bytes = MAX_LOOKUP_BYTES as u32;
                 operation.state = State::Running;
                 self.deferred_count -= 1;
-                let key = std::mem::take(&mut operation.lookup_key);
-                operation.submitted_at = submitter.now;
-                let (sequence, reserved_bytes) =
-                    (self.first_sequence.wrapping_add(index), MAX_LOOKUP_BYTES);
-                (submitter.submit)(
-                    Submission { sequence, started_at, reserved_bytes },
-                    Request::Get(key),
-                );
+                operation.submitted_at = step.now;
+                step.submissions.push(Submission {
+                    request: Request::Get(std::mem::take(&mut operation.lookup_key)),
+                    sequence: self.first_sequence.wrapping_add(index),
+                    started_at,
+                    reserved_bytes: MAX_LOOKUP_BYTES,
+                });
             }
         }
         self.reserved_bytes += added_bytes;
@@ -295,14 +297,14 @@ impl Scheduler {
         request: Request,
         reserved_bytes: usize,
         started_at: Instant,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
+        step: &mut Step,
     ) {
         let sequence = self.get_sequence(self.operations.len());
         let (mut key_hash, mut lookup_key) = (0, Bytes::new());
         let kind = match &request {
             Request::Get(key) => {
                 key_hash = self.add_key(sequence, key, false);
-                lookup_key = Bytes::from_slice(key);
+                lookup_key = copy_bytes(key);
                 OperationKind::Get
             }
             Request::Write(write) => {
@@ -327,14 +329,15 @@ impl Scheduler {
             _ => unreachable!("no command has {request:?}"),
         };
         self.reserved_bytes += reserved_bytes;
-        self.operations.push_back(Operation {
+        let starts_run = self.scratch.iter().any(|&blocker| self.is_unfinished(blocker));
+        push_created(&mut self.operations, || Operation {
             kind,
-            starts_run: self.scratch.iter().any(|&blocker| self.is_unfinished(blocker)),
+            starts_run,
             reserved_bytes: reserved_bytes as u32,
             lookup_key,
             state: State::Running,
-            received_at: submitter.now,
-            submitted_at: submitter.now,
+            received_at: step.now,
+            submitted_at: step.now,
             link: ChainLink::new(key_hash),
             dependents: SmallVec::new(),
         });
@@ -350,7 +353,7 @@ impl Scheduler {
             }
         }
         if blocker_count == 0 {
-            (submitter.submit)(Submission { sequence, started_at, reserved_bytes }, request);
+            step.submissions.push(Submission { request, sequence, started_at, reserved_bytes });
         } else {
             self.get_operation_mut(sequence).state = State::Waiting {
                 request: Box::new(request),
@@ -381,6 +384,12 @@ impl Scheduler {
         (operation.kind, operation.received_at, operation.submitted_at)
     }
 
+    /// Returns when the newest operation was pushed.
+    #[inline]
+    pub(crate) fn get_newest_arrival(&self) -> Option<Instant> {
+        Some(self.operations.back()?.received_at)
+    }
+
     /// Stores the result of a running operation, and submits those that waited only for it.
     ///
     /// After a timeout, the operations that wait for it fail as not applied. Otherwise a chain
@@ -390,12 +399,12 @@ impl Scheduler {
         &mut self,
         sequence: Sequence,
         result: OperationResult,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
+        step: &mut Step,
     ) {
         if matches!(self.get_operation_mut(sequence).state, State::Combined { .. }) {
-            self.finish_run(sequence, result, submitter);
+            self.finish_run(sequence, result, step);
         } else {
-            self.store_result(sequence, result, submitter);
+            self.store_result(sequence, result, step);
         }
         while let Some(cancelled) = self.scratch.pop() {
             let State::Waiting { cancellation: Some(cause), .. } =
@@ -405,17 +414,12 @@ impl Scheduler {
             };
             let error =
                 if cause == Cause::PoolFull { Error::PoolFull } else { Error::NotApplied(cause) };
-            self.store_result(cancelled, Err(error), submitter);
+            self.store_result(cancelled, Err(error), step);
         }
     }
 
     #[inline]
-    fn store_result(
-        &mut self,
-        sequence: Sequence,
-        result: OperationResult,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
-    ) {
+    fn store_result(&mut self, sequence: Sequence, result: OperationResult, step: &mut Step) {
         let has_timed_out = is_timeout(&result);
         self.set_reservation(sequence, measure_result(&result));
         let operation = self.get_operation_mut(sequence);
@@ -423,9 +427,9 @@ impl Scheduler {
         if !operation.dependents.is_empty() {
             // A range delete has a timeout for each of its steps.
             let is_range_delete = operation.kind == OperationKind::DeleteRange;
-            let started_at = if is_range_delete { submitter.now } else { operation.submitted_at };
+            let started_at = if is_range_delete { step.now } else { operation.submitted_at };
             for dependent in std::mem::take(&mut operation.dependents) {
-                self.remove_blocker(dependent, has_timed_out, started_at, submitter);
+                self.remove_blocker(dependent, has_timed_out, started_at, step);
             }
         }
     }
@@ -438,12 +442,7 @@ impl Scheduler {
     }
 
     /// Finishes each operation of the combined write that starts at `first`.
-    fn finish_run(
-        &mut self,
-        first: Sequence,
-        result: OperationResult,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
-    ) {
+    fn finish_run(&mut self, first: Sequence, result: OperationResult, step: &mut Step) {
         // Storing the last result can start the next run of the chain, so the end is found first.
         let is_combined =
             |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined { .. });
@@ -453,7 +452,7 @@ impl Scheduler {
         if cause.is_some() || result == Err(Error::Overflow) {
             self.dissolve_run(&run, cause);
             let submitted_at = self.get_operation_mut(first).submitted_at;
-            return self.remove_blocker(first, false, submitted_at, submitter);
+            return self.remove_blocker(first, false, submitted_at, step);
         }
         let mut replay = Replay::start(result, self.list_writes(&run).iter().map(|it| it.1));
         for member in run {
@@ -461,26 +460,36 @@ impl Scheduler {
             let State::Combined { request, .. } = std::mem::replace(state, State::Running) else {
                 unreachable!("the run has only combined operations")
             };
-            self.store_result(member, replay.apply_request(*request), submitter);
+            self.store_result(member, replay.apply_request(*request), step);
         }
     }
 
-    /// Removes the oldest operation if it has finished.
+    /// Returns the result of the oldest operation, if that has finished.
     #[inline]
-    pub(crate) fn pop_result(&mut self) -> Option<OperationResult> {
-        let is_finished = |operation: &mut Operation| matches!(operation.state, State::Finished(_));
-        let operation = self.operations.pop_front_if(is_finished)?;
+    pub(crate) fn get_oldest_result(&self) -> Option<&OperationResult> {
+        match &self.operations.front()?.state {
+            State::Finished(result) => Some(result),
+            _ => None,
+        }
+    }
+
+    /// Removes the oldest operation, which has finished.
+    #[inline]
+    pub(crate) fn remove_oldest(&mut self) {
+        let Operation { kind, reserved_bytes, .. } = self.operations[0];
+        self.operations.pop_front();
         self.first_sequence = self.first_sequence.wrapping_add(1);
         self.unlinked_count = self.unlinked_count.min(self.operations.len());
-        self.reserved_bytes -= operation.reserved_bytes as usize;
-        self.range_delete_count -= usize::from(operation.kind == OperationKind::DeleteRange);
-        match operation.kind {
+        self.reserved_bytes -= reserved_bytes as usize;
+        self.range_delete_count -= usize::from(kind == OperationKind::DeleteRange);
+        match kind {
             OperationKind::Get => {}
             OperationKind::Write => drop(self.written_keys.pop_front()),
-            _ => self.range_write_count -= usize::from(self.ranges.pop_front()?.is_write),
+            _ => {
+                let is_write = self.ranges.pop_front().is_some_and(|range| range.is_write);
+                self.range_write_count -= usize::from(is_write);
+            }
         }
-        let State::Finished(result) = operation.state else { unreachable!("checked above") };
-        Some(result)
     }
 
     /// Collects in `scratch` the range operations that conflict with an operation on `key`, and
@@ -526,7 +535,7 @@ impl Scheduler {
         sequence: Sequence,
         has_timed_out: bool,
         blocker_started_at: Instant,
-        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
+        step: &mut Step,
     ) {
         let state = &mut self.get_operation_mut(sequence).state;
         let State::Waiting { blocker_count, started_at, cancellation, .. } = state else {
@@ -539,10 +548,9 @@ impl Scheduler {
         match (*blocker_count, *cancellation, *started_at) {
             (0, Some(_), _) => self.scratch.push(sequence),
             (0, None, started_at) => {
-                let request =
-                    self.start_waiting(sequence, submitter.now, &mut submitter.combining_bytes);
+                let request = self.start_waiting(sequence, step.now, &mut step.combining_bytes);
                 let reserved_bytes = self.get_reservation(sequence);
-                (submitter.submit)(Submission { sequence, started_at, reserved_bytes }, request);
+                step.submissions.push(Submission { request, sequence, started_at, reserved_bytes });
             }
             _ => {}
         }

@@ -11,7 +11,7 @@ const PREFETCH_DISTANCE: usize = 4;
 /// The compiler builds an item on the stack, field by field, and then copies it in wider pieces. Such a load waits until
 /// every earlier store has reached the cache, which took a sixth of the time of a lookup.
 #[inline(always)]
-pub(crate) fn push_created<T>(queue: &mut VecDeque<T>, create: impl FnOnce() -> T) {
+pub fn push_created<T>(queue: &mut VecDeque<T>, create: impl FnOnce() -> T) {
     // `push_back_mut` then needs no path that drops its argument.
     while queue.len() == queue.capacity() {
         queue.reserve(1);

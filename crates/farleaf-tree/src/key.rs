@@ -168,7 +168,7 @@ pub(crate) fn interpolate(key: &[u8], low: &[u8], high: &[u8]) -> f32 {
 /// Copies a key or a value. `Bytes::clone` copies byte by byte, and `Bytes::from_slice` calls
 /// `memcpy`.
 #[inline(always)]
-pub(crate) fn copy_bytes(bytes: &[u8]) -> Bytes {
+pub fn copy_bytes(bytes: &[u8]) -> Bytes {
     // These words stay in registers. A later move of overlapping stores would wait for them.
     if let (Some(first), Some(last), ..=INLINE_BYTES) =
         (bytes.first_chunk::<16>(), bytes.last_chunk(), bytes.len())

@@ -51,6 +51,8 @@ pub use check::{
 pub use engine::{Engine, EngineState};
 pub use entries::Entries;
 pub use farleaf_membership::{FormatError, JoinError};
+pub use in_place::push_created;
+pub use key::copy_bytes;
 pub use maintenance::estimate_load_bytes;
 pub use options::EngineOptions;
 pub use request::*;

@@ -1,6 +1,5 @@
 //! What the event loop keeps for one connection.
 
-use std::collections::VecDeque;
 use std::time::Instant;
 
 use crate::admission::{Lane, RunningOperations};
@@ -15,7 +14,6 @@ pub(super) struct Entry {
     pub(super) used_bytes: usize,
     /// Whether its running operations are to fail at the end of this iteration.
     pub(super) is_cancelled: bool,
-    pub(super) is_queued: bool,
     /// The latest turn that began with no backlog of commands.
     pub(super) backlog_started_at: Instant,
     /// The admission queue that it is in.
@@ -34,7 +32,6 @@ impl Entry {
             running: RunningOperations::default(),
             used_bytes: 0,
             is_cancelled: false,
-            is_queued: false,
             backlog_started_at: now,
             waiting_lane: None,
             exemption_key: None,
@@ -51,12 +48,5 @@ impl Entry {
         }
         self.is_cancelled = !self.running.is_empty();
         self.is_cancelled
-    }
-
-    #[inline]
-    pub(super) fn enqueue(&mut self, index: usize, run_queue: &mut VecDeque<usize>) {
-        if !std::mem::replace(&mut self.is_queued, true) {
-            run_queue.push_back(index);
-        }
     }
 }

@@ -25,6 +25,7 @@ impl EventLoop {
         {
             self.evict_stalled_connections(now);
         }
+        self.step.submissions.shrink_to(0);
         self.buffer.clear();
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
         let worker = self.worker.get_metrics();
@@ -80,7 +81,7 @@ impl EventLoop {
             || connection.is_stalled()
             || (is_waiting && now - connection.get_timeout_start(now) >= timeout)
         {
-            entry.enqueue(index, &mut self.run_queue);
+            self.run_queue.push_now(index);
         }
         self.has_cancellation |= cancelled_length.is_some_and(|it| entry.cancel_commands(it));
     }

@@ -3,12 +3,11 @@
 use std::iter;
 use std::time::Instant;
 
-use farleaf::{Cause, Completion, Request, Worker};
+use farleaf::{Cause, Completion, Request};
 
 use super::EventLoop;
-use crate::admission::{LANES, Lane, RunningOperations};
-use crate::range_deadlines::RangeDeadlines;
-use crate::scheduler::{OperationKind, Sequence, Submission, Submitter, is_timeout};
+use crate::admission::{LANES, Lane};
+use crate::scheduler::{OperationKind, Sequence, Submission, is_timeout};
 
 const COMPLETIONS_PER_GROUP: usize = 32;
 
@@ -21,36 +20,27 @@ pub(super) fn decode_tag(tag: u64) -> (usize, Lane, Sequence) {
     ((tag >> Sequence::BITS >> 2) as usize, lane, tag as Sequence)
 }
 
-/// Returns the submitter for the connection at `index`, whose client was connected at `connected_at`.
-/// It counts each operation in both of `totals`.
-#[inline]
-pub(super) fn create_submitter(
-    worker: &mut Worker,
-    range_deadlines: &RangeDeadlines,
-    mut totals: [&mut RunningOperations; 2],
-    index: usize,
-    connected_at: Instant,
-    now: Instant,
-) -> Submitter<impl FnMut(Submission, Request)> {
-    let submit = move |Submission { sequence, started_at, reserved_bytes }, request: Request| {
-        let is_read = request.is_read();
-        let lane = match request.is_delete() {
-            true => Lane::Delete,
-            false if is_read => Lane::Read,
-            false => Lane::Write,
-        };
-        totals.iter_mut().for_each(|total| total.add_operation(lane, reserved_bytes));
-        let tag = encode_tag(index, lane, sequence);
-        let started_at = if is_read { started_at } else { started_at.min(connected_at) };
-        if matches!(request, Request::DeleteRange(_)) {
-            range_deadlines.add_request(index, tag, connected_at);
-        }
-        worker.submit_backdated(tag, request, started_at);
-    };
-    Submitter { now, combining_bytes: 0, submit }
-}
-
 impl EventLoop {
+    /// Submits the operations that a step of the connection at `index` has started. Its client was connected at
+    /// `connected_at`.
+    pub(super) fn submit_operations(&mut self, index: usize, connected_at: Instant) {
+        let running = &mut self.entries[index].running;
+        for Submission { request, sequence, started_at, reserved_bytes } in
+            self.step.submissions.drain(..)
+        {
+            let lane = Lane::for_request(&request);
+            running.add_operation(lane, reserved_bytes);
+            self.admission.running.add_operation(lane, reserved_bytes);
+            let tag = encode_tag(index, lane, sequence);
+            if matches!(request, Request::DeleteRange(_)) {
+                self.range_deadlines.add_request(index, tag, connected_at);
+            }
+            let started_at =
+                if lane == Lane::Read { started_at } else { started_at.min(connected_at) };
+            self.worker.submit_backdated(tag, request, started_at);
+        }
+    }
+
     /// Handles all completions, in groups whose cache misses overlap.
     pub(super) fn handle_completions(&mut self, now: Instant) {
         let mut group = std::mem::take(&mut self.completions);
@@ -112,31 +102,26 @@ impl EventLoop {
                 connection.expire_input(Cause::Timeout);
             }
         }
-        // A failure leaves the older proof, and recurs in the turn.
-        _ = connection.liveness.update_proof(&connection.socket, self.observed_at, now);
-        let connected_at = connection.liveness.get_connected_at();
         let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_shared_bytes());
         let buffer_bytes = entry.used_bytes - pipeline.scheduler.get_reserved_bytes();
-        let combining_bytes = free_bytes / 2;
-        let totals = [&mut entry.running, &mut self.admission.running];
-        pipeline.finish_operation(
-            sequence,
-            completion.result,
-            free_bytes,
-            &mut Submitter {
-                combining_bytes,
-                ..create_submitter(
-                    &mut self.worker,
-                    &self.range_deadlines,
-                    totals,
-                    index,
-                    connected_at,
-                    now,
-                )
-            },
-        );
+        self.step.combining_bytes = free_bytes / 2;
+        pipeline.finish_operation(sequence, completion.result, free_bytes, &mut self.step);
         let used_bytes = buffer_bytes + pipeline.scheduler.get_reserved_bytes();
         self.admission.update_usage(&mut entry.used_bytes, used_bytes);
-        entry.enqueue(index, &mut self.run_queue);
+        if !self.step.submissions.is_empty() {
+            // A failure leaves the older proof, and recurs in the turn.
+            _ = connection.liveness.update_proof(&connection.socket, self.observed_at, now);
+            let connected_at = connection.liveness.get_connected_at();
+            self.run_queue.push_now(index);
+            self.submit_operations(index, connected_at);
+        } else if lane == Lane::Read
+            && entry.running.counts[Lane::Read as usize] > 0
+            && pipeline.scheduler.get_newest_arrival() == Some(received_at)
+            && !connection.is_backlogged()
+        {
+            self.run_queue.push_delayed(index, now);
+        } else {
+            self.run_queue.push_now(index);
+        }
     }
 }

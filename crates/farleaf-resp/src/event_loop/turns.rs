@@ -6,7 +6,6 @@ use farleaf::Cause;
 
 use super::EventLoop;
 use super::entry::Entry;
-use super::operations::create_submitter;
 use crate::admission::Lane;
 use crate::connection::Progress;
 use crate::pipeline::Turn;
@@ -26,7 +25,6 @@ impl EventLoop {
         let connection_count = self.entries.len();
         let Some(entry) = self.entries.get_mut(index) else { return };
         let Some(connection) = &mut entry.connection else { return };
-        entry.is_queued &= dequeued_lane.is_some();
         if let Some(started_at) = entry.exemption_key.take() {
             self.admission.remove_exemption_waiter(index, started_at);
         }
@@ -48,7 +46,7 @@ impl EventLoop {
         }
         let connected_at = connection.liveness.get_connected_at();
         self.range_deadlines.record_proof(index, connected_at);
-        let totals = [&mut entry.running, &mut self.admission.running];
+        self.step.combining_bytes = 0;
         let progress = connection.run_turn(&mut Turn {
             shared: &self.shared,
             observed_at,
@@ -57,14 +55,7 @@ impl EventLoop {
             is_running,
             // The first large read may wait for the exemption.
             can_run_large_read: grant.is_exempt || self.large_reads.can_run(index),
-            submitter: create_submitter(
-                &mut self.worker,
-                &self.range_deadlines,
-                totals,
-                index,
-                connected_at,
-                now,
-            ),
+            step: &mut self.step,
             buffer: &mut self.buffer,
         });
         if connection.pipeline.command_count > 0 {
@@ -83,20 +74,23 @@ impl EventLoop {
         let has_large_read_expired = (entry.large_read_start)
             .is_some_and(|it| Some(it) != large_read_start && now - it >= timeout);
         self.large_reads.update_read(index, &mut entry.large_read_start, large_read_start);
+        self.submit_operations(index, connected_at);
+        let entry = &mut self.entries[index];
+        let connection = entry.connection.as_mut().expect("the connection has had its turn");
         let waiting_lane = entry.waiting_lane.take().filter(|_| dequeued_lane.is_none());
         match progress {
-            Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
+            Ok(Progress::Runnable) => self.run_queue.push_now(index),
             Ok(Progress::NotExempt) => {
                 let started_at = connection.get_timeout_start(now);
                 if self.admission.request_exemption(index, started_at) {
                     connection.pipeline.read_timer.extend_once(timeout / OUTCOME_TIMEOUT_DIVISOR);
-                    entry.enqueue(index, &mut self.run_queue);
+                    self.run_queue.push_now(index);
                 } else {
                     entry.exemption_key = Some(started_at);
-                    entry.enqueue(index, &mut self.poll_queue);
+                    self.run_queue.push_after_poll(index);
                 }
             }
-            Ok(Progress::Polling) => entry.enqueue(index, &mut self.poll_queue),
+            Ok(Progress::Polling) => self.run_queue.push_after_poll(index),
             Ok(Progress::Waiting) => {}
             Ok(Progress::NotAdmitted(lane)) => {
                 entry.waiting_lane = waiting_lane.or_else(|| {
@@ -155,7 +149,7 @@ impl EventLoop {
                 && connection.socket.get_unsent_length() == 0
             {
                 connection.expire_input(Cause::Timeout);
-                entry.enqueue(index, &mut self.run_queue);
+                self.run_queue.push_now(index);
             }
         }
     }

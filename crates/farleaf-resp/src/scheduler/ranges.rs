@@ -3,6 +3,7 @@
 use std::ops::{Bound, RangeBounds};
 
 use farleaf::{Bytes, KeyRange, WriteBatch};
+use farleaf_tree::copy_bytes;
 
 use super::Sequence;
 
@@ -21,7 +22,7 @@ impl OrderedKey {
             padded[..key.len()].copy_from_slice(key);
             padded
         });
-        Self { prefix: u128::from_be_bytes(prefix), bytes: Bytes::from_slice(key) }
+        Self { prefix: u128::from_be_bytes(prefix), bytes: copy_bytes(key) }
     }
 }
 

@@ -23,8 +23,22 @@ const KEYS: [&[u8]; 8] = [
     b"cccccccccccccccc2",
 ];
 
-pub(crate) fn create_submitter<F: FnMut(Submission, Request)>(submit: F) -> Submitter<F> {
-    Submitter { now: Instant::now(), combining_bytes: usize::MAX, submit }
+pub(crate) fn create_step() -> Step {
+    Step { combining_bytes: usize::MAX, ..Step::new(Instant::now()) }
+}
+
+fn take_submitted(step: &mut Step) -> Vec<(Sequence, Request)> {
+    step.submissions.drain(..).map(|it| (it.sequence, it.request)).collect()
+}
+
+fn list_sequences(step: &Step) -> Vec<Sequence> {
+    step.submissions.iter().map(|it| it.sequence).collect()
+}
+
+impl Scheduler {
+    fn pop_result(&mut self) -> Option<OperationResult> {
+        self.get_oldest_result().cloned().inspect(|_| self.remove_oldest())
+    }
 }
 
 fn create_write(key: &[u8]) -> Request {
@@ -156,22 +170,23 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
             let can_push = pushed_count < requests.len() && unfinished.len() < window;
             let finished = (!can_push || !running.is_empty() && random.u8(..3) == 0)
                 .then(|| running.swap_remove(random.usize(..running.len())));
-            let mut submit = create_submitter(|it, request| running.push((it.sequence, request)));
-            submit.combining_bytes = [usize::MAX, 0, MAX_LOOKUP_BYTES][seed as usize % 3];
+            let mut step = create_step();
+            step.combining_bytes = [usize::MAX, 0, MAX_LOOKUP_BYTES][seed as usize % 3];
             if let Some((sequence, request)) = finished {
                 let result = execute_any_request(&mut map, &request);
-                scheduler.finish_operation(sequence, result, &mut submit);
+                scheduler.finish_operation(sequence, result, &mut step);
                 unfinished.retain(|&index| scheduler.is_unfinished(get_sequence(index)));
             } else {
                 scheduler.push_request(
                     requests[pushed_count].clone(),
                     100,
                     Instant::now(),
-                    &mut submit,
+                    &mut step,
                 );
                 unfinished.push(pushed_count);
                 pushed_count += 1;
             }
+            running.extend(take_submitted(&mut step));
             while let Some(result) = scheduler.pop_result() {
                 let expected = execute_any_request(&mut expected_map, &requests[popped_count]);
                 assert_eq!(result, expected, "seed {seed}");
@@ -233,16 +248,18 @@ fn in_a_full_pool_only_writes_that_would_fail_alone_fail_and_the_rest_is_sequent
         while unsent.len() > 0 || !running.is_empty() {
             let finished = (unsent.len() == 0 || !running.is_empty() && random.u8(..6) == 0)
                 .then(|| running.swap_remove(random.usize(..running.len())));
-            let mut submit = create_submitter(|it, request| running.push((it.sequence, request)));
+            let mut step = create_step();
             let Some((sequence, request)) = finished else {
-                scheduler.push_request(unsent.next().unwrap(), 100, Instant::now(), &mut submit);
+                scheduler.push_request(unsent.next().unwrap(), 100, Instant::now(), &mut step);
+                running.extend(take_submitted(&mut step));
                 continue;
             };
             let result = match is_refused(&map, &request) {
                 true => Err(refusal.clone()),
                 false => Ok(execute_request(&mut map, &request)),
             };
-            scheduler.finish_operation(sequence, result, &mut submit);
+            scheduler.finish_operation(sequence, result, &mut step);
+            running.extend(take_submitted(&mut step));
         }
         let mut expected_map = BTreeMap::new();
         for request in &requests {
@@ -264,16 +281,15 @@ fn in_a_full_pool_only_writes_that_would_fail_alone_fail_and_the_rest_is_sequent
 #[test]
 fn a_full_pool_refuses_a_pipeline_of_equal_writes_on_one_key_twice_and_not_once_per_write() {
     for condition in [Condition::Always, Condition::Absent, Condition::Present] {
-        let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
-        let mut submit = create_submitter(|it, _| submitted.push(it.sequence));
+        let (mut scheduler, mut step) = (Scheduler::default(), create_step());
         let value = Some(Bytes::from_slice(b"value"));
         let write = Write { key: Bytes::new(), value, condition, return_previous: false };
         for _ in 0..500 {
-            scheduler.push_request(Request::Write(write.clone()), 100, Instant::now(), &mut submit);
+            scheduler.push_request(Request::Write(write.clone()), 100, Instant::now(), &mut step);
         }
-        (0..2).for_each(|it| scheduler.finish_operation(it, Err(Error::PoolFull), &mut submit));
+        (0..2).for_each(|it| scheduler.finish_operation(it, Err(Error::PoolFull), &mut step));
         assert!((0..500).all(|_| scheduler.pop_result() == Some(Err(Error::PoolFull))));
-        assert_eq!(submitted, [0, 1]);
+        assert_eq!(list_sequences(&step), [0, 1]);
     }
 }
 
@@ -281,14 +297,14 @@ fn a_full_pool_refuses_a_pipeline_of_equal_writes_on_one_key_twice_and_not_once_
 #[test]
 fn a_lookup_that_is_combined_with_a_refused_delete_runs_alone() {
     let (mut scheduler, refusal) = (Scheduler::default(), Err(Error::NotApplied(Cause::NoBackup)));
-    let mut submit = create_submitter(|_, _| {});
+    let mut step = create_step();
     let (key, condition) = (Bytes::new(), Condition::Always);
     let delete = Request::Write(Write { key, value: None, condition, return_previous: false });
     for request in [delete.clone(), delete, Request::Get(Bytes::new())] {
-        scheduler.push_request(request, 100, Instant::now(), &mut submit);
+        scheduler.push_request(request, 100, Instant::now(), &mut step);
     }
     for (sequence, result) in (0..).zip([refusal.clone(), refusal, Ok(Response::Value(None))]) {
-        scheduler.finish_operation(sequence, result.clone(), &mut submit);
+        scheduler.finish_operation(sequence, result.clone(), &mut step);
         assert_eq!((scheduler.pop_result(), scheduler.pop_result()), (Some(result), None));
     }
 }
@@ -325,31 +341,30 @@ fn a_combined_write_counts_as_a_write_exactly_if_one_of_its_commands_does() {
 
 #[test]
 fn a_pipeline_on_one_key_takes_two_writes_and_shares_their_failure() {
-    let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
-    let mut submit = create_submitter(|it, _| submitted.push(it.sequence));
+    let (mut scheduler, mut step) = (Scheduler::default(), create_step());
     for _ in 0..500 {
-        scheduler.push_request(create_write(b"a"), 100, Instant::now(), &mut submit);
+        scheduler.push_request(create_write(b"a"), 100, Instant::now(), &mut step);
     }
-    scheduler.push_request(Request::Get(Bytes::from_slice(b"a")), 100, Instant::now(), &mut submit);
+    scheduler.push_request(Request::Get(Bytes::from_slice(b"a")), 100, Instant::now(), &mut step);
     let unknown = Err(Error::OutcomeUnknown(Cause::HolderFailed));
-    scheduler.finish_operation(0, unknown.clone(), &mut submit);
-    scheduler.finish_operation(1, unknown.clone(), &mut submit);
+    scheduler.finish_operation(0, unknown.clone(), &mut step);
+    scheduler.finish_operation(1, unknown.clone(), &mut step);
     let mut results: Vec<_> = std::iter::from_fn(|| scheduler.pop_result()).collect();
     assert_eq!(results.pop(), Some(Err(Error::NotApplied(Cause::HolderFailed))));
-    assert_eq!((results, submitted), (vec![unknown; 500], vec![0, 1]));
+    assert_eq!((results, list_sequences(&step)), (vec![unknown; 500], vec![0, 1]));
 }
 
 #[test]
 fn a_waiting_lookup_reserves_for_its_value_only_when_it_joins_a_combined_write() {
-    let (mut scheduler, mut submitter) = (Scheduler::default(), create_submitter(|_, _| {}));
+    let (mut scheduler, mut step) = (Scheduler::default(), create_step());
     let lookups = vec![Request::Get(Bytes::from_slice(b"a")); 10];
     for request in [create_write(b"a"), create_write(b"a")].into_iter().chain(lookups) {
         let reserved_bytes = if is_write(&request) { 0 } else { MAX_LOOKUP_BYTES };
-        scheduler.push_request(request, reserved_bytes, Instant::now(), &mut submitter);
+        scheduler.push_request(request, reserved_bytes, Instant::now(), &mut step);
     }
     assert_eq!(scheduler.get_reserved_bytes(), 10 * OPERATION_BYTES);
-    submitter.combining_bytes = 3 * MAX_LOOKUP_BYTES;
-    scheduler.finish_operation(0, Err(Error::PoolFull), &mut submitter);
+    step.combining_bytes = 3 * MAX_LOOKUP_BYTES;
+    scheduler.finish_operation(0, Err(Error::PoolFull), &mut step);
     assert_eq!(scheduler.get_reserved_bytes(), 3 * MAX_LOOKUP_BYTES + 7 * OPERATION_BYTES);
 }
 
@@ -358,12 +373,8 @@ fn chains_of_popped_operations_are_purged() {
     let mut scheduler = Scheduler::default();
     for sequence in 0..10_000_u32 {
         let request = create_write(&sequence.to_be_bytes());
-        scheduler.push_request(request, 100, Instant::now(), &mut create_submitter(|_, _| {}));
-        scheduler.finish_operation(
-            sequence,
-            Err(Error::PoolFull),
-            &mut create_submitter(|_, _| {}),
-        );
+        scheduler.push_request(request, 100, Instant::now(), &mut create_step());
+        scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut create_step());
         assert!(scheduler.pop_result().is_some());
         assert!(scheduler.chain_ends.len() < 2 * MIN_PURGED_CHAINS);
     }
@@ -371,50 +382,51 @@ fn chains_of_popped_operations_are_purged() {
 
 #[test]
 fn a_timeout_cancels_the_operations_that_wait_for_it_and_no_other() {
-    let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
-    let mut submit = create_submitter(|it, _| submitted.push(it.sequence));
+    let (mut scheduler, mut step) = (Scheduler::default(), create_step());
     for key in [b"a", b"a", b"a", b"b", b"b"] {
-        scheduler.push_request(create_write(key), 100, Instant::now(), &mut submit);
+        scheduler.push_request(create_write(key), 100, Instant::now(), &mut step);
     }
     let unknown = Err(Error::OutcomeUnknown(Cause::Timeout));
-    scheduler.finish_operation(0, unknown.clone(), &mut submit);
-    scheduler.finish_operation(3, Err(Error::PoolFull), &mut submit);
+    scheduler.finish_operation(0, unknown.clone(), &mut step);
+    scheduler.finish_operation(3, Err(Error::PoolFull), &mut step);
     let cancelled = Err(Error::NotApplied(Cause::Timeout));
     let results: Vec<_> = std::iter::from_fn(|| scheduler.pop_result()).collect();
     assert_eq!(results, [unknown, cancelled.clone(), cancelled, Err(Error::PoolFull)]);
-    assert_eq!(submitted, [0, 3, 4]);
+    assert_eq!(list_sequences(&step), [0, 3, 4]);
 }
 
 #[test]
 fn a_deferred_lookup_runs_again_before_the_write_that_follows_it() {
-    let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
-    let mut submit = create_submitter(|it, request| submitted.push((it.sequence, request)));
+    let (mut scheduler, mut step) = (Scheduler::default(), create_step());
     let lookup = Request::Get(Bytes::from_slice(b"a"));
-    scheduler.push_request(lookup.clone(), 100, Instant::now(), &mut submit);
-    scheduler.push_request(create_write(b"a"), 0, Instant::now(), &mut submit);
+    scheduler.push_request(lookup.clone(), 100, Instant::now(), &mut step);
+    scheduler.push_request(create_write(b"a"), 0, Instant::now(), &mut step);
     scheduler.defer_lookup(0);
-    assert_eq!(scheduler.resume_lookups(0, Instant::now(), &mut submit), 0);
-    assert_eq!(scheduler.resume_lookups(1, Instant::now(), &mut submit), MAX_LOOKUP_BYTES - 100);
+    assert_eq!(scheduler.resume_lookups(0, Instant::now(), &mut step), 0);
+    assert_eq!(scheduler.resume_lookups(1, Instant::now(), &mut step), MAX_LOOKUP_BYTES - 100);
     assert!(!scheduler.has_deferred_lookup());
-    scheduler.finish_operation(0, Ok(Response::Value(None)), &mut submit);
+    scheduler.finish_operation(0, Ok(Response::Value(None)), &mut step);
     assert_eq!(scheduler.get_reserved_bytes(), 0);
-    assert_eq!(submitted, [(0, lookup.clone()), (0, lookup), (1, create_write(b"a"))]);
+    assert_eq!(
+        take_submitted(&mut step),
+        [(0, lookup.clone()), (0, lookup), (1, create_write(b"a"))]
+    );
 }
 
 #[test]
 fn the_timeout_of_a_waiting_operation_begins_with_its_blocker_or_after_a_range_delete() {
-    let (start, mut scheduler, mut starts) = (Instant::now(), Scheduler::default(), Vec::new());
-    let submit = |it: Submission, _| starts.push((it.started_at - start).as_secs());
-    let mut submitter = Submitter { now: start, ..create_submitter(submit) };
+    let (mut scheduler, mut step) = (Scheduler::default(), create_step());
+    let start = step.now;
     let range = KeyRange { start: Bound::Unbounded, end: Bound::Unbounded };
     let scan = Request::Scan { range: range.clone(), reverse: false, limit: 1 };
     let requests = [create_write(b"a"), scan, Request::DeleteRange(range), create_write(b"a")];
     for request in requests {
-        scheduler.push_request(request, 100, start, &mut submitter);
+        scheduler.push_request(request, 100, start, &mut step);
     }
     for sequence in 0..3 {
-        submitter.now += std::time::Duration::from_secs(1);
-        scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut submitter);
+        step.now += std::time::Duration::from_secs(1);
+        scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut step);
     }
-    assert_eq!(starts, [0, 0, 1, 3]);
+    let starts = step.submissions.iter().map(|it| (it.started_at - start).as_secs());
+    assert_eq!(Vec::from_iter(starts), [0, 0, 1, 3]);
 }
