@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use farleaf::{Completion, Request, transport};
+use anyhow::{Context, Result, anyhow, ensure};
+use farleaf::{Completion, Entries, Request, transport};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 
@@ -14,6 +15,8 @@ use super::Driver;
 use crate::counters::Counters;
 
 const READ_BYTES: usize = 64 << 10;
+/// Replies are decoded about this many at a time, so that their results are checked in the processor's cache.
+const REPLIES_PER_GROUP: usize = 16;
 
 /// One element of a reply. The elements of an array follow it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +77,32 @@ impl<'a> Reader<'a> {
             }
         };
         self.take_bulk(rest, length.into())
+    }
+
+    /// Appends a key and its value to `entries`, and the next ones while they have the same lengths, up to
+    /// `max_count` entries in all. Their positions are then known before their headers are parsed.
+    pub(super) fn read_uniform_entries(
+        &mut self,
+        max_count: usize,
+        entries: &mut Entries,
+    ) -> Result<(), DecodeError> {
+        let input = self.0;
+        let (key, key_end) = (self.read_bulk()?, input.len() - self.0.len());
+        let (value, stride) = (self.read_bulk()?, input.len() - self.0.len());
+        entries.push(key, value);
+        // Four bytes of a header determine a length below 100.
+        if key.len().max(value.len()) < 100 {
+            let get_header = |bulk: &[u8]| bulk.first_chunk().copied().map(u32::from_ne_bytes);
+            let get_headers = |entry: &[u8]| (get_header(entry), get_header(&entry[key_end..]));
+            let (expected, first_count) = (get_headers(input), entries.len());
+            let later_entries = self.0.chunks_exact(stride).take(max_count - first_count);
+            for entry in later_entries.take_while(|entry| get_headers(entry) == expected) {
+                let get_bulk = |end: usize, length: usize| &entry[end - 2 - length..end - 2];
+                entries.push(get_bulk(key_end, key.len()), get_bulk(stride, value.len()));
+            }
+            self.0 = &self.0[stride * (entries.len() - first_count)..];
+        }
+        Ok(())
     }
 
     /// Consumes the input up to the end of the `length` bytes and the CRLF that start `rest`.
@@ -158,7 +187,8 @@ struct Connection {
     stream: TcpStream,
     output: VecDeque<u8>,
     input: Vec<u8>,
-    input_length: usize,
+    /// The part of `input` that has been received and not decoded.
+    undecoded: Range<usize>,
     /// The number of missing replies of each batch in flight.
     batches: VecDeque<usize>,
 }
@@ -171,7 +201,11 @@ pub(super) struct PipelineDriver<D: Dialect> {
     batch_interval: Duration,
     connections: Vec<Connection>,
     queues: Vec<Queue<D::Expected>>,
+    /// The connections that may have a complete reply.
+    receivers: Vec<usize>,
     completions: VecDeque<Completion>,
+    /// A reply that could not be decoded, which fails the next poll.
+    error: Option<anyhow::Error>,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -193,7 +227,7 @@ impl<D: Dialect> PipelineDriver<D> {
             let interest = Interest::READABLE | Interest::WRITABLE;
             event_loop.get_registry().register(&mut stream, Token(index), interest)?;
             let (output, input, batches) = Default::default();
-            connections.push(Connection { stream, output, input, input_length: 0, batches });
+            connections.push(Connection { stream, output, input, undecoded: 0..0, batches });
             queues.push(Queue { bytes: Vec::new(), expected: VecDeque::new() });
         }
         let completions = VecDeque::new();
@@ -203,7 +237,9 @@ impl<D: Dialect> PipelineDriver<D> {
             batch_interval,
             connections,
             queues,
+            receivers: Vec::new(),
             completions,
+            error: None,
             sent_bytes: 0,
             received_bytes: 0,
         })
@@ -235,44 +271,49 @@ impl<D: Dialect> PipelineDriver<D> {
     }
 
     fn receive_bytes(&mut self, index: usize) -> Result<()> {
-        let Connection { stream, input, input_length, .. } = &mut self.connections[index];
+        let Connection { stream, input, undecoded, .. } = &mut self.connections[index];
+        input.copy_within(undecoded.clone(), 0);
+        *undecoded = 0..undecoded.len();
         loop {
-            input.resize(input.len().max(*input_length + READ_BYTES), 0);
-            let byte_count = match stream.read(&mut input[*input_length..]) {
+            input.resize(input.len().max(undecoded.end + READ_BYTES), 0);
+            let byte_count = match stream.read(&mut input[undecoded.end..]) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 result => result?,
             };
             ensure!(byte_count > 0, "the RESP server closed the connection");
-            *input_length += byte_count;
+            undecoded.end += byte_count;
             self.received_bytes += byte_count as u64;
-            if *input_length < input.len() {
+            if undecoded.end < input.len() {
                 return Ok(());
             }
         }
     }
 
-    fn decode_replies(&mut self, index: usize) -> Result<()> {
+    /// Decodes the next group of replies of the connection with `index`. Returns whether more may be complete.
+    fn decode_replies(&mut self, index: usize) -> bool {
         let (connection, queue) = (&mut self.connections[index], &mut self.queues[index]);
-        let mut rest = &connection.input[..connection.input_length];
         while let Some((expected, missing_count)) =
             queue.expected.front().zip(connection.batches.front_mut())
         {
+            if self.completions.len() >= REPLIES_PER_GROUP {
+                return true;
+            }
+            let rest = &connection.input[connection.undecoded.clone()];
             let mut reader = Reader(rest);
             match self.dialect.decode_reply(index, expected, &mut reader, &mut self.completions) {
-                Ok(()) => rest = reader.0,
+                Ok(()) => connection.undecoded.start += rest.len() - reader.0.len(),
                 Err(DecodeError::Incomplete) => break,
                 Err(DecodeError::Unexpected) => {
-                    bail!("unexpected RESP reply: {}", rest[..rest.len().min(200)].escape_ascii())
+                    let start = rest[..rest.len().min(200)].escape_ascii();
+                    self.error = Some(anyhow!("unexpected RESP reply: {start}"));
+                    break;
                 }
             }
             queue.expected.pop_front();
             *missing_count -= 1;
             connection.batches.pop_front_if(|missing_count| *missing_count == 0);
         }
-        let remaining = connection.input_length - rest.len()..connection.input_length;
-        connection.input_length = remaining.len();
-        connection.input.copy_within(remaining, 0);
-        Ok(())
+        false
     }
 }
 
@@ -282,6 +323,7 @@ impl<D: Dialect> Driver for PipelineDriver<D> {
     }
 
     fn poll(&mut self, timeout: Duration) -> Result<()> {
+        self.error.take().map_or(Ok(()), Err)?;
         (0..self.connections.len()).try_for_each(|index| self.send_batch(index))?;
         let sleep_duration = timeout.min(self.batch_interval);
         std::thread::sleep(sleep_duration);
@@ -289,12 +331,17 @@ impl<D: Dialect> Driver for PipelineDriver<D> {
         let readable = self.event_loop.get_user_events().filter(|event| event.is_readable());
         for Token(index) in readable.map(mio::event::Event::token).collect::<Vec<_>>() {
             self.receive_bytes(index)?;
-            self.decode_replies(index)?;
+            self.receivers.push(index);
         }
         Ok(())
     }
 
     fn pop_completion(&mut self) -> Option<Completion> {
+        while self.completions.is_empty() {
+            if !self.decode_replies(*self.receivers.last()?) {
+                self.receivers.pop();
+            }
+        }
         self.completions.pop_front()
     }
 
@@ -307,6 +354,23 @@ impl<D: Dialect> Driver for PipelineDriver<D> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_of_entries_ends_at_other_lengths_and_at_its_count() {
+        let lengths = [(1, 20), (1, 20), (1, 20), (1, 20), (1, 21), (2, 20), (0, 100), (0, 1000)];
+        let mut input = String::new();
+        for length in lengths.iter().flat_map(|&(first, second)| [first, second]) {
+            input += &format!("${length}\r\n{}\r\n", "x".repeat(length));
+        }
+        let (mut reader, mut entries) = (Reader(input.as_bytes()), Entries::default());
+        for (max_count, expected_count) in [(3, 3), (8, 4), (8, 5), (8, 6), (8, 7), (8, 8)] {
+            reader.read_uniform_entries(max_count, &mut entries).unwrap();
+            assert_eq!(entries.len(), expected_count);
+        }
+        for ((key, value), (key_length, value_length)) in entries.iter().zip(lengths) {
+            assert_eq!([key, value], [key_length, value_length].map(|it| vec![b'x'; it]));
+        }
+    }
 
     #[test]
     fn every_prefix_of_an_element_is_incomplete() {

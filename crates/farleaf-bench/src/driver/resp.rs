@@ -1,7 +1,7 @@
 //! Farleaf through `farleaf serve`.
 //!
 //! Replies keep the order of their requests, so one slow command delays all later ones of its connection.
-//! Each type of request therefore has a pool of connections, and each batch takes the least busy one.
+//! Reads and writes therefore have a pool of connections each, and each batch takes the least busy one.
 
 use std::collections::VecDeque;
 use std::iter;
@@ -11,19 +11,19 @@ use anyhow::Result;
 use farleaf::{
     BatchOutcome, Bytes, Cause, Completion, Condition, Entries, Error, Request, Response, Write,
 };
+use farleaf_tree::{copy_bytes, push_created};
 
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
 use crate::plan::Plan;
 
-/// A connection runs at most this many single-key commands, and this many scans, at a time (docs/reference/limits.md).
+/// A connection runs at most this many single-key commands at a time, and fewer on ranges or several keys.
 const COMMANDS_PER_CONNECTION: usize = 4096;
-const SCANS_PER_CONNECTION: usize = 128;
-/// About as many batches of reads are in flight as fit in their latency. Writes take twice as long.
-const READ_CONNECTION_COUNT: usize = 12;
-const WRITE_CONNECTION_COUNT: usize = 24;
+const RANGE_WEIGHT: usize = 32;
+/// About as many batches of writes are in flight as fit in their latency.
+const POOL_CONNECTION_COUNT: usize = 24;
 
 pub(super) fn connect(address: &str, plan: &Plan) -> Result<PipelineDriver<FarleafDialect>> {
-    let count = 1 + WRITE_CONNECTION_COUNT + 2 * READ_CONNECTION_COUNT;
+    let count = 1 + 2 * POOL_CONNECTION_COUNT;
     let addresses = iter::repeat_n(address, count);
     PipelineDriver::connect(FarleafDialect::default(), addresses, plan.batch_interval)
 }
@@ -31,28 +31,32 @@ pub(super) fn connect(address: &str, plan: &Plan) -> Result<PipelineDriver<Farle
 #[derive(Default)]
 pub(super) struct FarleafDialect {
     writes: PoolCursor,
-    lookups: PoolCursor,
-    scans: PoolCursor,
+    reads: PoolCursor,
 }
 
-/// The index of the connection of a pool that takes the current batch.
+/// The connection of a pool that takes the current batch.
 #[derive(Default)]
-struct PoolCursor(usize);
+struct PoolCursor {
+    index: usize,
+    /// The sum of the weights of the commands of that batch.
+    weight: usize,
+}
 
 impl PoolCursor {
-    /// Returns the queue of the current batch, unless that has been sent or has filled `window`.
+    /// Returns the queue for a command of `weight`: that of the current batch, unless it has been sent or is full.
     #[inline(always)]
     fn choose_queue<'a, E>(
         &mut self,
         queues: &'a mut [Queue<E>],
-        window: usize,
+        weight: usize,
     ) -> &'a mut Queue<E> {
-        if !queues[self.0].has_unsent() || queues[self.0].get_pending_count().is_multiple_of(window)
-        {
+        if !queues[self.index].has_unsent() || self.weight + weight > COMMANDS_PER_CONNECTION {
             let indexes = 0..queues.len();
-            self.0 = indexes.min_by_key(|&index| queues[index].get_pending_count()).unwrap_or(0);
+            let index = indexes.min_by_key(|&index| queues[index].get_pending_count());
+            *self = Self { index: index.unwrap_or(0), weight: 0 };
         }
-        &mut queues[self.0]
+        self.weight += weight;
+        &mut queues[self.index]
     }
 }
 
@@ -91,8 +95,8 @@ fn decode_page(reader: &mut Reader<'_>) -> Result<Response, DecodeError> {
         return Err(DecodeError::Unexpected);
     };
     let mut entries = Entries::with_capacity(length / 2, length * 20);
-    for _ in 0..length / 2 {
-        entries.push(reader.read_bulk()?, reader.read_bulk()?);
+    while entries.len() < length / 2 {
+        reader.read_uniform_entries(length / 2, &mut entries)?;
     }
     Ok(Response::Page { entries, is_last })
 }
@@ -104,26 +108,25 @@ impl Dialect for FarleafDialect {
     fn encode_request(&mut self, tag: u64, request: Request, queues: &mut [Queue<(u64, Reply)>]) {
         let (trims, pools) =
             queues.split_first_mut().expect("each type of request has a connection");
-        let (writes, reads) = pools.split_at_mut(WRITE_CONNECTION_COUNT);
-        let (lookups, scans) = reads.split_at_mut(READ_CONNECTION_COUNT);
+        let (writes, reads) = pools.split_at_mut(POOL_CONNECTION_COUNT);
         match request {
             Request::Get(key) => self
-                .lookups
-                .choose_queue(lookups, COMMANDS_PER_CONNECTION)
+                .reads
+                .choose_queue(reads, 1)
                 .push_command(&[&[b"GET"], &[&key]], (tag, Reply::Value)),
             Request::Write(Write { key, condition: Condition::Increment(_), .. }) => {
-                let writes = self.writes.choose_queue(writes, COMMANDS_PER_CONNECTION);
+                let writes = self.writes.choose_queue(writes, 1);
                 writes.push_command(&[&[b"INCR"], &[&key]], (tag, Reply::Sum));
             }
             Request::Write(Write { key, value: None, .. }) => {
-                let writes = self.writes.choose_queue(writes, COMMANDS_PER_CONNECTION);
+                let writes = self.writes.choose_queue(writes, 1);
                 writes.push_command(&[&[b"DEL"], &[&key]], (tag, Reply::Delete));
             }
             Request::Write(Write { key, value: Some(value), condition, .. }) => {
                 let is_insert = condition == Condition::Absent;
                 let (option, reply) =
                     if is_insert { (b"NX", Reply::Insert) } else { (b"XX", Reply::Update) };
-                let writes = self.writes.choose_queue(writes, COMMANDS_PER_CONNECTION);
+                let writes = self.writes.choose_queue(writes, 1);
                 writes.push_command(&[&[b"SET"], &[&key], &[&value], &[option]], (tag, reply));
             }
             Request::Scan { range, reverse, limit } => {
@@ -131,7 +134,7 @@ impl Dialect for FarleafDialect {
                 let mut digits = itoa::Buffer::new();
                 let limit = [digits.format(limit).as_bytes()];
                 let expected = (tag, Reply::Page);
-                let scans = self.scans.choose_queue(scans, SCANS_PER_CONNECTION);
+                let scans = self.reads.choose_queue(reads, RANGE_WEIGHT);
                 if reverse {
                     scans.push_command(
                         &[&[b"RANGE"], &min, &max, &[b"REV"], &[b"LIMIT"], &limit],
@@ -154,7 +157,7 @@ impl Dialect for FarleafDialect {
                     words.extend([[&write.key[..]], [write.value.as_deref().unwrap_or_default()]]);
                 }
                 let arguments = Vec::from_iter(words.iter().map(|word| &word[..]));
-                let writes = self.writes.choose_queue(writes, SCANS_PER_CONNECTION);
+                let writes = self.writes.choose_queue(writes, RANGE_WEIGHT);
                 writes.push_command(&arguments, (tag, Reply::Batch));
             }
             _ => unreachable!("no workload sends {request:?} through RESP"),
@@ -173,9 +176,7 @@ impl Dialect for FarleafDialect {
         let result = match (reply, reader.read_element()?) {
             (_, Element::Error(message)) => Err(decode_error(message)?),
             (Reply::Value, Element::Null) => Ok(Response::Value(None)),
-            (Reply::Value, Element::Bulk(value)) => {
-                Ok(Response::Value(Some(Bytes::from_slice(value))))
-            }
+            (Reply::Value, Element::Bulk(value)) => Ok(Response::Value(Some(copy_bytes(value)))),
             (Reply::Insert, Element::Status) => Ok(create_written(true, false)),
             (Reply::Insert, Element::Null) => Ok(create_written(false, true)),
             (Reply::Update, Element::Status) => Ok(create_written(true, true)),
@@ -189,7 +190,7 @@ impl Dialect for FarleafDialect {
             }
             _ => return Err(DecodeError::Unexpected),
         };
-        completions.push_back(Completion { tag, result, round_trips: 0 });
+        push_created(completions, || Completion { tag, result, round_trips: 0 });
         Ok(())
     }
 }
