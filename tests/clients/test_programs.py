@@ -60,10 +60,27 @@ def test_redis_exporter(cluster: Cluster) -> None:
     assert re.findall(r"\nredis_db_keys{.*", page) == ['\nredis_db_keys{db="db0"} NaN']
 
 
+def test_redis_cli_scan_and_big_keys(cluster: Cluster) -> None:
+    keys = [f"key:{index:04}" for index in range(3000)]
+    cluster.connect_client().mset({key: "value" for key in keys} | {"other": "longest"})
+    assert cluster.run_redis_tool("redis-cli", "--scan").split() == [*keys, "other"]
+    output = cluster.run_redis_tool("redis-cli", "--scan", "--pattern", "key:*7")
+    assert output.split() == keys[7::10]
+    output = cluster.run_redis_tool("redis-cli", "--bigkeys")
+    assert "Sampled 3001 keys" in output
+    assert re.search(r"Biggest string found '?\"other\"'? has 7 bytes", output), output
+
+
 def test_redis_benchmark(cluster: Cluster) -> None:
-    output = cluster.run_redis_tool("redis-benchmark", "-t", "ping,set,get", "-n", "10000", "--csv")
-    first_column = [line.split(",")[0].strip('"') for line in output.splitlines()]
-    assert first_column == ["test", "PING_INLINE", "PING_MBULK", "SET", "GET"]
+    def list_tests(output: str) -> list[str]:
+        return re.findall(r'^"([A-Z_]+)', output, re.MULTILINE)
+
+    command = [*cluster.create_redis_command("redis-benchmark"), "-n", "2000", "--csv"]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert list_tests(process.stdout) == ["PING_INLINE", "PING_MBULK", "SET", "GET", "INCR"]
+    expected = "Error from server: ERR unknown command 'LPUSH': Farleaf does not support it\n"
+    assert process.stderr == expected
+    assert list_tests(cluster.run_program(*command, "-t", "mset", "-r", "100000")) == ["MSET"]
 
 
 def test_node_clients(cluster: Cluster) -> None:

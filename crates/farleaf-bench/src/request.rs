@@ -9,6 +9,13 @@ use crate::view::{Problem, View, Violation};
 
 /// No entry of a workload with counters has a key with this prefix.
 const COUNTER_PREFIX: &[u8] = b"counter:";
+const IDEMPOTENCY_PREFIX: &[u8] = b"once:";
+/// An estimate may be wrong by this fraction, which is many standard deviations.
+const MAX_ESTIMATE_ERROR: f64 = 0.3;
+
+fn create_counter_key(counter: u16) -> Bytes {
+    COUNTER_PREFIX.iter().copied().chain(counter.to_be_bytes()).collect()
+}
 
 #[inline]
 pub(crate) fn create_write(key: Bytes, value: Option<Bytes>, condition: Condition) -> Request {
@@ -46,10 +53,18 @@ pub(crate) fn create_request(
             Request::Batch(batch)
         }
         Operation::Increment { counter, .. } => {
-            let mut key = Bytes::from_slice(COUNTER_PREFIX);
-            key.extend(counter.to_be_bytes());
-            Request::Write(Write::for_increment(key, 1))
+            Request::Write(Write::for_increment(create_counter_key(counter), 1))
         }
+        Operation::IncrementOnce { counter, time, generator_index, .. } => {
+            let key = [IDEMPOTENCY_PREFIX, &time.to_be_bytes(), &generator_index.to_be_bytes()];
+            let mut batch = WriteBatch::new();
+            batch.apply_once(key.concat()).increment(create_counter_key(counter), 1);
+            Request::Batch(batch)
+        }
+        Operation::Count { depot, ref indexes, is_estimate, .. } => Request::Count {
+            range: scenario.create_range(&Extent { depot, indexes: indexes.clone() }),
+            exact_limit: if is_estimate { 0 } else { u64::MAX },
+        },
         Operation::Scan(ref scan) => {
             let Extent { depot, ref indexes } = scan.extent;
             let create_key = |index| scenario.create_key(EntryId { depot, index }, false);
@@ -65,6 +80,15 @@ pub(crate) fn create_request(
         Operation::Trim { depot, cutoff } => {
             Request::DeleteRange(scenario.get_depot_range(depot, cutoff))
         }
+    }
+}
+
+/// Returns the value of the counter in the response to an increment.
+pub(crate) fn find_sum(response: &Response) -> Option<i64> {
+    match response {
+        Response::Counter(sum) => Some(*sum),
+        Response::Batch(outcome) => find_sum(outcome.results.last()?.as_ref().ok()?),
+        _ => None,
     }
 }
 
@@ -104,8 +128,20 @@ pub(crate) fn check_response(
         (&mut Operation::Batch { depot, indexes: [index, _], .. }, Response::Batch(outcome)) => {
             (outcome.applied, Problem::PreviousState, EntryId { depot, index })
         }
-        (&mut Operation::Increment { counter, previous_sum }, &Response::Counter(sum)) => {
+        (
+            &mut (Operation::Increment { counter, previous_sum }
+            | Operation::IncrementOnce { counter, previous_sum, .. }),
+            _,
+        ) if let Some(sum) = find_sum(response) => {
             (sum > previous_sum, Problem::Stale, EntryId { depot: 0, index: counter.into() })
+        }
+        (
+            Operation::Count { depot, indexes, expected, is_estimate },
+            Response::Count { count, .. },
+        ) => {
+            let max_error = if *is_estimate { *expected as f64 * MAX_ESTIMATE_ERROR } else { 0.0 };
+            let entry = EntryId { depot: *depot, index: indexes.start };
+            (count.abs_diff(*expected) as f64 <= max_error, Problem::WrongCount, entry)
         }
         (Operation::Trim { .. }, Response::Deleted(_)) => return Ok(()),
         _ => (false, Problem::ResponseType, EntryId { depot: 0, index: 0 }),

@@ -143,7 +143,21 @@ pub(crate) enum Operation {
         counter: u16,
         previous_sum: i64,
     },
+    /// The same, with an idempotency key of the event time `time` and the index of the generator.
+    IncrementOnce {
+        counter: u16,
+        previous_sum: i64,
+        time: f64,
+        generator_index: u32,
+    },
     Scan(Scan),
+    /// Counts or estimates the entries of a depot at `indexes`, which no write changes.
+    Count {
+        depot: u16,
+        indexes: Range<u64>,
+        expected: u64,
+        is_estimate: bool,
+    },
     /// Deletes the entries of a depot whose timestamp precedes the event time `cutoff`.
     Trim {
         depot: u16,
@@ -186,15 +200,16 @@ impl Operation {
             Self::Write { .. }
             | Self::Overwrite { .. }
             | Self::Batch { .. }
-            | Self::Increment { .. } => Kind::Update,
-            Self::Scan(_) => Kind::Scan,
+            | Self::Increment { .. }
+            | Self::IncrementOnce { .. } => Kind::Update,
+            Self::Scan(_) | Self::Count { .. } => Kind::Scan,
             Self::Trim { .. } => Kind::Trim,
         }
     }
 
     #[inline]
     pub(crate) fn is_read(&self) -> bool {
-        matches!(self, Self::Lookup { .. } | Self::ReadModifyWrite { .. } | Self::Scan(_))
+        matches!(self.get_kind(), Kind::Lookup | Kind::Scan)
     }
 }
 

@@ -30,6 +30,8 @@ pub(crate) enum Problem {
     PageLength,
     #[error("a write reported the wrong previous state")]
     PreviousState,
+    #[error("the count of the range that starts here is wrong")]
+    WrongCount,
     #[error("the response has the wrong type")]
     ResponseType,
 }

@@ -47,9 +47,11 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "large-exports",
     "bursting-hub",
     "secondary-key",
+    "range-counts",
     "read-your-writes",
     "large-tail",
     "hot-counter",
+    "idempotent-increments",
     "paired-updates",
     "ycsb-a",
     "ycsb-b",
@@ -223,7 +225,8 @@ pub(crate) mod tests {
     #[test]
     fn every_workload_file_is_built_in_and_valid() {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("workloads");
-        assert_eq!(directory.read_dir().unwrap().count(), BUILT_IN.len());
+        let names = directory.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        assert_eq!(names.filter(|name| name != "README.md").count(), BUILT_IN.len());
         for (name, _) in BUILT_IN {
             let from_file = Workload::load(&directory.join(format!("{name}.toml"))).unwrap();
             assert_eq!(Workload::load(Path::new(name)).unwrap().mix, from_file.mix);

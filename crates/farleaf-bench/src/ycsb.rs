@@ -19,6 +19,8 @@ use crate::workload::{Distribution, YcsbMix};
 pub(crate) const KEY_BYTES: usize = 12;
 /// There are at least this many slots per loaded record. Inserts take the others.
 pub(crate) const SLOTS_PER_RECORD: u64 = 8;
+/// A counted range consists of whole buckets, so that its check takes constant time.
+const MAX_BUCKET_COUNT: u64 = 1 << 16;
 const ZIPF_EXPONENT: f64 = 0.99;
 /// The number of keys for which a generator remembers its latest update.
 const REMEMBERED_UPDATES: usize = 1 << 14;
@@ -105,6 +107,8 @@ pub(crate) struct YcsbScenario {
     own_updates: Vec<OwnUpdate>,
     /// The highest value that each counter has returned.
     sums: Vec<i64>,
+    /// If the workload has counts: the records before each of some equal buckets of slots, and then all records.
+    bucket_starts: Vec<u64>,
 }
 
 impl YcsbScenario {
@@ -128,13 +132,39 @@ impl YcsbScenario {
             next_record: 0,
             own_updates: Vec::new(),
             sums: vec![0; workload.counter_count.into()],
+            bucket_starts: Vec::new(),
         };
+        if workload.count_ratio + workload.estimate_ratio > 0.0 {
+            scenario.bucket_starts = scenario.list_bucket_starts();
+        }
         scenario.next_record = scenario.count_records(start).saturating_sub(2);
         while scenario.get_insert_time(scenario.next_record) < start {
             scenario.next_record += 1;
         }
         scenario.draw_arrival();
         scenario
+    }
+
+    fn list_bucket_starts(&self) -> Vec<u64> {
+        let bucket_count = self.permutation.get_slot_count().min(MAX_BUCKET_COUNT);
+        let shift = self.permutation.bit_count - bucket_count.ilog2();
+        let mut starts = vec![0; bucket_count as usize + 1];
+        (0..self.loaded_count)
+            .for_each(|it| starts[(self.permutation.get_slot(it) >> shift) as usize + 1] += 1);
+        (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
+        starts
+    }
+
+    fn draw_count(&mut self, is_estimate: bool) -> Operation {
+        let bucket_count = self.bucket_starts.len() as u64 - 1;
+        let length = (self.mix.count_length.min(self.loaded_count) * bucket_count)
+            .div_ceil(self.loaded_count);
+        let first = self.random.random_range(0..=bucket_count - length);
+        let [start, end] = [first, first + length]
+            .map(|it| it * (self.permutation.get_slot_count() / bucket_count));
+        let expected =
+            self.bucket_starts[(first + length) as usize] - self.bucket_starts[first as usize];
+        Operation::Count { depot: self.placement.depot, indexes: start..end, expected, is_estimate }
     }
 
     fn get_insert_rate(&self) -> f64 {
@@ -173,6 +203,9 @@ impl YcsbScenario {
             + mix.read_modify_write_ratio / 2.0
             + mix.batch_ratio
             + mix.increment_ratio
+            + mix.once_ratio
+            + mix.count_ratio
+            + mix.estimate_ratio
     }
 
     fn draw_arrival(&mut self) {
@@ -194,15 +227,16 @@ impl YcsbScenario {
 
     fn draw_operation(&mut self) -> Operation {
         let (entry, version) = (self.draw_entry(), self.next_time);
-        let choice = self.random.random::<f64>() * self.get_arrival_ratio();
-        let YcsbMix {
-            lookup_ratio, update_ratio, scan_ratio, batch_ratio, increment_ratio, ..
-        } = self.mix;
-        if choice < lookup_ratio {
+        let (mut choice, mix) = (self.random.random::<f64>() * self.get_arrival_ratio(), &self.mix);
+        let mut is_chosen = |ratio: f64| {
+            choice -= ratio;
+            choice < 0.0
+        };
+        if is_chosen(mix.lookup_ratio) {
             Operation::Lookup { entry, is_miss: false }
-        } else if choice < lookup_ratio + update_ratio {
+        } else if is_chosen(mix.update_ratio) {
             Operation::Overwrite { entry, version }
-        } else if choice < lookup_ratio + update_ratio + scan_ratio {
+        } else if is_chosen(mix.scan_ratio) {
             let page_limit = self.random.random_range(1..=self.mix.scan_limit);
             Operation::Scan(Scan {
                 extent: Extent {
@@ -214,13 +248,21 @@ impl YcsbScenario {
                 missing_count: page_limit,
                 page_count: 1,
             })
-        } else if choice < lookup_ratio + update_ratio + scan_ratio + batch_ratio {
+        } else if is_chosen(mix.batch_ratio) {
             let indexes = [entry.index, self.draw_entry().index];
             Operation::Batch { depot: entry.depot, indexes, version }
-        } else if choice < lookup_ratio + update_ratio + scan_ratio + batch_ratio + increment_ratio
-        {
+        } else if is_chosen(mix.increment_ratio) {
             let counter = self.random.random_range(0..self.mix.counter_count);
             Operation::Increment { counter, previous_sum: self.sums[usize::from(counter)] }
+        } else if is_chosen(mix.once_ratio) {
+            let counter = self.random.random_range(0..self.mix.counter_count);
+            let (previous_sum, generator_index) =
+                (self.sums[usize::from(counter)], self.share.index as u32);
+            Operation::IncrementOnce { counter, previous_sum, time: version, generator_index }
+        } else if is_chosen(mix.count_ratio) {
+            self.draw_count(false)
+        } else if is_chosen(mix.estimate_ratio) {
+            self.draw_count(true)
         } else {
             Operation::ReadModifyWrite { entry, version }
         }

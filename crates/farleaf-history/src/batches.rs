@@ -134,7 +134,7 @@ fn trace_keys<'a>(
                     Requirement::from_state(value.as_deref().map(ValueId::from_bytes)),
                     Effect::None,
                 ),
-                (BatchOperation::Get(_), _) => return None,
+                (BatchOperation::Get(_) | BatchOperation::Once(_), _) => return None,
                 (BatchOperation::Write(write), _) => interpret_result(write, result)?,
                 (BatchOperation::Check(write), _) => {
                     (interpret_result(write, result)?.0, Effect::None)

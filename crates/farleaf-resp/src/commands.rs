@@ -51,6 +51,7 @@ pub(crate) enum RangeCommand {
 pub(crate) enum BatchCommand {
     MultiSet,
     MultiSetAbsent,
+    Once,
 }
 
 /// A command that runs one operation for each of its keys.
@@ -149,6 +150,7 @@ pub(crate) const SPECIFICATIONS: &[Specification] = {
         specify("exec", Local(LocalCommand::Exec), 1, Connection),
         specify("mset", Batch(BatchCommand::MultiSet), -3, Write),
         specify("msetnx", Batch(BatchCommand::MultiSetAbsent), -3, Write),
+        specify("once", Batch(BatchCommand::Once), -4, Write),
         specify("setnx", Key(KeyCommand::SetAbsent), 3, Write),
         specify("getdel", Key(KeyCommand::GetDelete), 2, Write),
         specify("unlink", Keys(KeysCommand::Delete), -2, Write),
@@ -197,6 +199,8 @@ pub(crate) enum Refusal {
     TooLarge(farleaf::Error),
     #[error("ERR Farleaf does not support '{0}' in a transaction")]
     NotInTransaction(Quoted),
+    #[error("ERR ONCE takes a command on keys, and not '{0}'")]
+    NotInOnce(Quoted),
     /// A command has waited for too long to be queued.
     #[error("TRYAGAIN {0}")]
     Expired(farleaf::Error),

@@ -1,7 +1,8 @@
 //! The replies that describe the server: `INFO`, `COMMAND` and `CONFIG GET`.
 
 use crate::commands::{
-    Class, Command, Quoted, Refusal, SPECIFICATIONS, Specification, find_specification, is_keyword,
+    BatchCommand, Class, Command, Quoted, Refusal, SPECIFICATIONS, Specification,
+    find_specification, is_keyword,
 };
 use crate::encoder::Encoder;
 use crate::metrics::Snapshot;
@@ -121,7 +122,7 @@ fn filter_commands(arguments: Arguments<'_>) -> Result<Vec<&'static Specificatio
 fn write_specification(specification: &Specification, encoder: &mut Encoder<'_>) {
     // The positions are those of the first key and the last key, and the step between keys.
     let key_positions = match specification.command {
-        Command::Key(_) => [1, 1, 1],
+        Command::Key(_) | Command::Batch(BatchCommand::Once) => [1, 1, 1],
         Command::Keys(_) => [1, -1, 1],
         Command::Batch(_) => [1, -1, 2],
         Command::Range(_) | Command::Local(_) => [0, 0, 0],

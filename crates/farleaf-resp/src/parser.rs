@@ -46,6 +46,11 @@ impl<'a> Arguments<'a> {
         &self.bytes[range.start as usize..range.end as usize]
     }
 
+    /// Returns the arguments after the first `count`.
+    pub(crate) fn skip(self, count: usize) -> Self {
+        Self { ranges: &self.ranges[count..], ..self }
+    }
+
     #[inline]
     pub(crate) fn iter_from(self, start: usize) -> impl Iterator<Item = &'a [u8]> + Clone {
         (start..self.len()).map(move |index| self.get(index))

@@ -24,6 +24,8 @@ pub(crate) enum Source {
     Keys(KeysCommand, usize),
     /// The writes of an `MSET`, or of an `MSETNX` if `is_conditional`.
     Pairs { pair_count: usize, is_conditional: bool },
+    /// The result of the idempotency key of the next command, which adds no reply.
+    IdempotencyKey,
     /// The result of one operation, and a [`ReplyPlan`].
     Planned,
 }
@@ -77,38 +79,51 @@ impl BatchReply {
 
     fn write_outcome(&self, encoder: &mut Encoder<'_>, outcome: &BatchOutcome) {
         if self.is_array {
-            encoder.start_array(self.sources.len());
+            let replies = self.sources.iter().filter(|it| !matches!(it, Source::IdempotencyKey));
+            encoder.start_array(replies.count());
         }
         let (mut literals, mut results) = (&self.literals[..], &outcome.results[..]);
-        let mut take_results =
-            |count| results.split_off(..count).expect("each operation has a result");
         for &source in &self.sources {
-            match source {
+            let result_count = match source {
                 Source::Literal(length) => {
-                    encoder
-                        .bytes
-                        .extend(literals.split_off(..length).expect("the bytes were added"));
+                    let reply = literals.split_off(..length).expect("the bytes were added");
+                    encoder.bytes.extend(reply);
+                    continue;
                 }
-                Source::Keys(KeysCommand::MultiGet, key_count) => {
-                    encoder.start_array(key_count);
-                    take_results(key_count).iter().for_each(|it| write_result(encoder, it, source));
-                }
-                Source::Keys(_, key_count) => {
-                    let found =
-                        take_results(key_count).iter().flatten().filter(|it| has_found_key(it));
-                    encoder.write_integer(found.count() as i64);
-                }
-                Source::Pairs { pair_count, is_conditional } => {
-                    let is_applied =
-                        |it: &_| matches!(it, Ok(Response::Written { applied: true, .. }));
-                    match take_results(pair_count).iter().all(is_applied) {
-                        applied if is_conditional => encoder.write_integer(applied.into()),
-                        _ => encoder.write_status("OK"),
-                    }
-                }
-                _ => write_result(encoder, &take_results(1)[0], source),
+                Source::Keys(_, count) | Source::Pairs { pair_count: count, .. } => count,
+                _ => 1,
+            };
+            let results = results.split_off(..result_count).expect("each operation has a result");
+            match results.iter().find_map(|result| result.as_ref().err()) {
+                _ if matches!(source, Source::IdempotencyKey) => {}
+                Some(error) => write_error(encoder, error),
+                None => write_responses(encoder, results.iter().flatten(), source),
             }
         }
+    }
+}
+
+/// Writes the reply to one command of a batch.
+fn write_responses<'a>(
+    encoder: &mut Encoder<'_>,
+    mut responses: impl Iterator<Item = &'a Response>,
+    source: Source,
+) {
+    match source {
+        Source::Keys(KeysCommand::MultiGet, key_count) => {
+            encoder.start_array(key_count);
+            responses.for_each(|response| write_response(encoder, response, source));
+        }
+        Source::Keys(..) => {
+            encoder.write_integer(responses.filter(|it| has_found_key(it)).count() as i64)
+        }
+        Source::Pairs { is_conditional: false, .. } => encoder.write_status("OK"),
+        Source::Pairs { .. } => {
+            let is_applied =
+                responses.all(|it| matches!(it, Response::Written { applied: true, .. }));
+            encoder.write_integer(is_applied.into());
+        }
+        _ => responses.for_each(|response| write_response(encoder, response, source)),
     }
 }
 
@@ -131,13 +146,6 @@ pub(crate) fn get_error_code(error: &Error) -> &'static str {
 
 pub(crate) fn write_error(encoder: &mut Encoder<'_>, error: &Error) {
     encoder.write_error(format_args!("{} {error}", get_error_code(error)));
-}
-
-fn write_result(encoder: &mut Encoder<'_>, result: &Result<Response, Error>, source: Source) {
-    match result {
-        Ok(response) => write_response(encoder, response, source),
-        Err(error) => write_error(encoder, error),
-    }
 }
 
 #[inline]

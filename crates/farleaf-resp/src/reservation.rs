@@ -5,7 +5,8 @@
 //! result is kept only if the budget has room for it.
 
 use farleaf::{
-    Bytes, Condition, Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Response, Write,
+    BatchOperation, Bytes, Condition, Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Response,
+    Write,
 };
 
 use crate::scheduler::OperationResult;
@@ -49,7 +50,10 @@ impl SizeEstimate {
             Request::Write(write) => measure_write(write),
             // The value of a read in a batch cannot be discarded.
             Request::Batch(batch) => (batch.get_operations().iter())
-                .map(|it| OPERATION_BYTES + it.get_write().map_or(MAX_VALUE_BYTES, measure_write))
+                .map(|operation| match operation {
+                    BatchOperation::Get(_) => OPERATION_BYTES + MAX_VALUE_BYTES,
+                    _ => OPERATION_BYTES + operation.get_write().map_or(0, measure_write),
+                })
                 .sum(),
             &Request::Scan { limit, .. } => {
                 (limit * self.entry_length.unwrap_or(MAX_ENTRY_BYTES)).min(MAX_PAGE_BYTES)

@@ -1,14 +1,15 @@
-//! Translates `MSET`, `MSETNX` and the commands between `MULTI` and `EXEC` into atomic batches.
+//! Translates `MSET`, `MSETNX`, `ONCE` and the commands between `MULTI` and `EXEC` into atomic batches.
 
 use farleaf::{
     BatchOperation, Error, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, Request, WriteBatch,
 };
 use rustc_hash::FxHashSet;
 
-use crate::commands::{BatchCommand, Command, Quoted, Refusal};
+use crate::commands::{BatchCommand, Command, Quoted, Refusal, identify_command};
 use crate::parser::Arguments;
 use crate::reply_format::{BatchReply, Source};
 use crate::requests::{check_key, check_value, create_key_request, parse_single_key};
+use crate::users::Role;
 
 /// Bounds the arguments of the queued commands, and the replies of those that need no operation.
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
@@ -34,10 +35,23 @@ impl Transaction {
     /// Adds a command that reads or writes keys. After an error, the transaction must be dropped.
     pub(crate) fn add_command(
         &mut self,
-        command: Command,
-        arguments: Arguments<'_>,
+        mut command: Command,
+        mut arguments: Arguments<'_>,
     ) -> Result<(), Refusal> {
         self.batch.start_group();
+        if command == Command::Batch(BatchCommand::Once) {
+            self.batch.apply_once(check_key(arguments.get(1))?);
+            self.count_operation()?;
+            self.reply.add_source(Source::IdempotencyKey);
+            arguments = arguments.skip(2);
+            // Whoever may run `ONCE` may run each command that passes the next check.
+            command = identify_command(arguments, Role::Admin)?;
+            if let Command::Batch(BatchCommand::Once) | Command::Range(_) | Command::Local(_) =
+                command
+            {
+                return Err(Refusal::NotInOnce(Quoted::new(arguments.get(0))));
+            }
+        }
         let source = match command {
             Command::Keys(command) => {
                 for key in arguments.iter_from(1) {
@@ -111,7 +125,10 @@ impl Transaction {
         let operations = self.batch.get_operations();
         let last = &operations[operations.len() - 1];
         self.key_bytes += last.get_key().len();
-        self.returned_count += usize::from(last.get_write().is_none_or(|it| it.return_previous));
+        self.returned_count += usize::from(match last {
+            BatchOperation::Get(_) => true,
+            _ => last.get_write().is_some_and(|write| write.return_previous),
+        });
         if operations.len() > MAX_BATCH_OPERATIONS || self.key_bytes > MAX_BATCH_KEY_BYTES {
             let (operation_count, key_bytes) = (operations.len() as u32, self.key_bytes as u32);
             return Err(Refusal::TooLarge(Error::BatchTooLarge { operation_count, key_bytes }));

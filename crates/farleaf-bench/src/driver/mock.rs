@@ -38,6 +38,7 @@ pub(crate) enum Bug {
     ScanReturnsTornValue,
     ScanEndsEarly,
     ScanIgnoresBound,
+    WrongCount,
     /// No wrong answer: a write fails after it was applied.
     UnknownOutcome,
     /// No wrong answer: a request is never applied and never completes.
@@ -170,6 +171,13 @@ impl MockDriver {
                 assert!(entries.iter().is_sorted_by(|left, right| left.0 < right.0));
                 map.extend(entries.iter().map(|(key, value)| (key.into(), value.into())));
                 Response::Loaded
+            }
+            Request::Count { range, .. } => {
+                let count = map.range((range.start, range.end)).count() as u64;
+                Response::Count {
+                    count: count + u64::from(bug == Some(Bug::WrongCount)),
+                    is_exact: true,
+                }
             }
             _ => unreachable!("no workload sends {request:?}"),
         })

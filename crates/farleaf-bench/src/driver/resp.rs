@@ -9,7 +9,8 @@ use std::ops::Bound;
 
 use anyhow::Result;
 use farleaf::{
-    BatchOutcome, Bytes, Cause, Completion, Condition, Entries, Error, Request, Response, Write,
+    BatchOperation, BatchOutcome, Bytes, Cause, Completion, Condition, Entries, Error, Request,
+    Response, Write,
 };
 use farleaf_tree::{copy_bytes, push_created};
 
@@ -68,6 +69,7 @@ pub(super) enum Reply {
     Delete,
     Page,
     Count,
+    EntryCount,
     Sum,
     Batch,
 }
@@ -151,6 +153,24 @@ impl Dialect for FarleafDialect {
             Request::CreateSnapshot | Request::AtSnapshot(..) => {
                 unreachable!("workloads with snapshots refuse this driver")
             }
+            Request::Count { range, exact_limit } => {
+                let (min, max) = (encode_bound(&range.start, b"-"), encode_bound(&range.end, b"+"));
+                let arguments: [&[&[u8]]; 4] = [&[b"COUNTRANGE"], &min, &max, &[b"APPROX"]];
+                let scans = self.reads.choose_queue(reads, RANGE_WEIGHT);
+                scans.push_command(
+                    &arguments[..3 + usize::from(exact_limit == 0)],
+                    (tag, Reply::EntryCount),
+                );
+            }
+            Request::Batch(ref batch)
+                if let [BatchOperation::Once(key), increment] = batch.get_operations() =>
+            {
+                let writes = self.writes.choose_queue(writes, RANGE_WEIGHT);
+                writes.push_command(
+                    &[&[b"ONCE"], &[key], &[b"INCR"], &[increment.get_key()]],
+                    (tag, Reply::Sum),
+                );
+            }
             Request::Batch(batch) => {
                 let mut words = vec![[&b"MSET"[..]]];
                 for write in batch.get_operations().iter().filter_map(|it| it.get_write()) {
@@ -184,6 +204,9 @@ impl Dialect for FarleafDialect {
             (Reply::Delete, Element::Integer(count)) => Ok(create_written(true, count > 0)),
             (Reply::Page, Element::Array(2)) => Ok(decode_page(reader)?),
             (Reply::Count, Element::Integer(count)) => Ok(Response::Deleted(count)),
+            (Reply::EntryCount, Element::Integer(count)) => {
+                Ok(Response::Count { count, is_exact: false })
+            }
             (Reply::Sum, Element::Integer(sum)) => Ok(Response::Counter(sum as i64)),
             (Reply::Batch, Element::Status) => {
                 Ok(Response::Batch(BatchOutcome { applied: true, results: Vec::new() }))

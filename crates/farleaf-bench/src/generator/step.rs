@@ -19,7 +19,7 @@ use crate::counters::subtract_counters;
 use crate::driver::{Driver, SERVED_COUNTER};
 use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Record, SecondRecord};
-use crate::request::{check_response, create_request};
+use crate::request::{check_response, create_request, find_sum};
 use crate::scenario::{EntryId, Kind, Operation, Scan, WriteId};
 use crate::trace::{Sample, TraceRecord};
 use crate::unfinished::StopPoint;
@@ -492,9 +492,10 @@ impl<'a> StepRunner<'a> {
                     scenario.record_overwrite(EntryId { depot, index }, &view, self.now);
                 }
             }
-            (&Operation::Increment { counter, .. }, &Response::Counter(sum)) => {
-                scenario.record_sum(counter, sum)
-            }
+            (
+                &(Operation::Increment { counter, .. } | Operation::IncrementOnce { counter, .. }),
+                _,
+            ) => scenario.record_sum(counter, find_sum(response).unwrap_or(0)),
             _ => {}
         }
         let is_repeated = !self.repeated_tags.is_empty() && self.repeated_tags.remove(&tag);

@@ -104,9 +104,14 @@ fn correct_index_passes_and_ends_in_the_loaded_state() {
         assert_no_wrong_answer(&outcome.steps, &context);
         assert_no_wrong_answer(&outcome.full_scan, &context);
         assert!(outcome.steps.count_operations() > 0, "{context}");
-        let counter_count =
-            if let Mix::Ycsb(mix) = &plan.workload.mix { mix.counter_count } else { 0 };
-        let key_count = outcome.full_scan.entry_count + u64::from(counter_count);
+        let other_count = match &plan.workload.mix {
+            Mix::Ycsb(mix) if mix.once_ratio > 0.0 => {
+                outcome.map.lock().unwrap().keys().filter(|it| it.starts_with(b"counter:")).count()
+            }
+            Mix::Ycsb(mix) => mix.counter_count.into(),
+            _ => 0,
+        };
+        let key_count = outcome.full_scan.entry_count + other_count as u64;
         assert_eq!(key_count, outcome.map.lock().unwrap().len() as u64);
         if matches!(plan.workload.mix, Mix::Parcel(_)) {
             let loaded = SharedMap::default();
@@ -135,13 +140,16 @@ fn every_seeded_bug_is_detected_during_the_run() {
         LostInsert,
     ];
     let ycsb = ["lookup_ratio = 0.4", "insert_ratio = 0.2", "scan_ratio = 0.4"];
-    let cases: [(_, &[_], &[_]); 6] = [
+    let counts = ["lookup_ratio = 0.8998", "count_ratio = 0.1", "count_length = 100"];
+    let cases: [(_, &[_], &[_]); 8] = [
         (create_plan("parcel-mix", &[]), &common, &[LookupReturnsNeighbor]),
         (create_plan("churn", &["update_interval_s = 0.0005"]), &common, &[LostUpdate, LostDelete]),
         (create_plan("ycsb-d", &ycsb), &common, &[]),
         (create_plan("ycsb-a", &[]), &[], &[LostUpdate]),
         (create_plan("paired-updates", &["distribution = 'zipfian'"]), &[], &[LostUpdate]),
         (create_plan("hot-counter", &[]), &[], &[LostUpdate]),
+        (create_plan("idempotent-increments", &["counter_count = 1"]), &[], &[LostUpdate]),
+        (create_plan("range-counts", &counts), &[], &[WrongCount]),
     ];
     std::thread::scope(|scope| {
         for (plan, common, specific) in &cases {

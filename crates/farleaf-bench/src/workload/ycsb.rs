@@ -28,7 +28,15 @@ pub(crate) struct YcsbMix {
     #[serde(default)]
     pub(crate) increment_ratio: f64,
     #[serde(default)]
+    pub(crate) once_ratio: f64,
+    #[serde(default)]
     pub(crate) counter_count: u16,
+    #[serde(default)]
+    pub(crate) count_ratio: f64,
+    #[serde(default)]
+    pub(crate) estimate_ratio: f64,
+    #[serde(default)]
+    pub(crate) count_length: u64,
     pub(crate) distribution: Distribution,
     pub(crate) value_bytes: usize,
     pub(crate) scan_limit: u32,
@@ -56,10 +64,18 @@ impl YcsbMix {
             ("read_modify_write_ratio", mix.read_modify_write_ratio),
             ("batch_ratio", mix.batch_ratio),
             ("increment_ratio", mix.increment_ratio),
+            ("once_ratio", mix.once_ratio),
+            ("count_ratio", mix.count_ratio),
+            ("estimate_ratio", mix.estimate_ratio),
         ])?;
         ensure!(
-            mix.increment_ratio == 0.0 || mix.counter_count > 0,
-            "with increment_ratio, counter_count must be at least 1"
+            mix.increment_ratio + mix.once_ratio == 0.0 || mix.counter_count > 0,
+            "with increment_ratio or once_ratio, counter_count must be at least 1"
+        );
+        ensure!(
+            mix.count_ratio + mix.estimate_ratio == 0.0
+                || (mix.count_length > 0 && mix.insert_ratio == 0.0),
+            "with count_ratio or estimate_ratio, count_length must be at least 1 and insert_ratio must be 0"
         );
         ensure!(
             mix.distribution != Distribution::Latest

@@ -20,7 +20,8 @@ Operations:
   delete KEY              Delete the key, which may be absent
   increment KEY AMOUNT    Add to a counter, and print the key and the sum
   check KEY VALUE         The condition that the key has this value
-  check-absent KEY        The condition that the key is absent";
+  check-absent KEY        The condition that the key is absent
+  once KEY                Store the results under the key, so that a repetition only prints them again";
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Verb {
@@ -32,6 +33,7 @@ enum Verb {
     Increment,
     Check,
     CheckAbsent,
+    Once,
 }
 
 #[derive(Debug, Args)]
@@ -98,6 +100,7 @@ impl Arguments {
             Verb::Increment => batch.increment(key, parse_amount(take_operand()?)?),
             Verb::Check => batch.check(key, Some(&take_value()?)),
             Verb::CheckAbsent => batch.check(key, None),
+            Verb::Once => batch.apply_once(key),
         };
         Ok(())
     }

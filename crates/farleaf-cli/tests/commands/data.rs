@@ -54,6 +54,10 @@ fn counters_and_batches_change_all_of_their_keys_or_none() {
     create_batch("delete n put b").expect_failure(2, "lacks an operand");
     create_batch("delete n remove a").expect_failure(2, "unknown operation");
     assert_eq!(pool.run(&["scan"]), "a\tx\nn\t-3\n");
+    for _ in 0..2 {
+        assert_eq!(create_batch("once id increment n 5").expect_success(), "n\t2\n");
+    }
+    create_batch("once id increment n 6").expect_failure(1, "in use for another request");
 }
 
 #[test]

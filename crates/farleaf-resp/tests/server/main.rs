@@ -4,6 +4,7 @@ mod abandonment;
 mod commands;
 mod limits;
 mod memory;
+mod once;
 mod operation;
 mod pipelines;
 mod sessions;

@@ -336,3 +336,29 @@ fn a_range_delete_removes_the_keys_of_a_batch_after_an_overlapping_one_was_cance
         has_committed
     });
 }
+
+#[test]
+fn a_batch_with_an_idempotency_key_applies_once_wherever_its_first_owner_stops() {
+    let mut outcomes = BTreeSet::new();
+    // The idempotency key is the anchor, or has an intent that is corrected.
+    for (key, verb_count) in ["a", "z"].into_iter().flat_map(|key| (0..80).map(move |it| (key, it)))
+    {
+        let mut cluster = Cluster::new(1, create_options(Some(8), 4));
+        let ([owner, other], mut batch) =
+            ([(); 2].map(|()| cluster.connect_worker()), WriteBatch::new());
+        cluster.execute(other, create_put(b"n", b"10")).unwrap();
+        batch.apply_once(key).increment("n", 1);
+        cluster.submit(owner, Request::Batch(batch.clone()));
+        cluster.run_verbs(owner, verb_count);
+        cluster.network.set_host_paused(owner, true);
+        let results = run_batch(&mut cluster, other, &batch).unwrap().results;
+        assert_eq!(results[1], Ok(Response::Counter(11)));
+        outcomes.insert(matches!(results[0], Ok(Response::Written { existed: true, .. })));
+        cluster.network.set_host_paused(owner, false);
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        assert_eq!(get_value(&mut cluster, other, b"n").unwrap()[..], *b"11");
+        // The checker of the history does not know the values of idempotency keys.
+        assert!(cluster.check_pool().ok);
+    }
+    assert_eq!(outcomes.len(), 2);
+}

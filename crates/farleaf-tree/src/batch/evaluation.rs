@@ -2,9 +2,13 @@
 
 use bumpalo::Bump;
 
+use super::record::{decode_record, encode_record};
 use crate::entries::Effect;
 use crate::key::copy_bytes;
-use crate::request::{BatchOperation, BatchOutcome, Bytes, Condition, Error, Response, WriteBatch};
+use crate::request::{
+    BatchOperation, BatchOutcome, Bytes, Condition, Error, Response, WriteBatch,
+    find_idempotency_key,
+};
 use crate::write::apply_mutation;
 
 /// The net effect of a batch on one key.
@@ -53,6 +57,16 @@ pub(super) fn predict_changes(batch: &WriteBatch, keys: &[Bytes]) -> Vec<Change>
             };
         }
     }
+    if find_idempotency_key(batch.get_operations()).is_some() {
+        // The records are right if all keys are new.
+        let (_, evaluated) = evaluate_batch(batch, keys, &vec![None; keys.len()]);
+        for operation in
+            batch.get_operations().iter().filter(|it| matches!(it, BatchOperation::Once(_)))
+        {
+            let index = find_key_index(keys, operation);
+            changes[index] = evaluated[index].clone();
+        }
+    }
     changes
 }
 
@@ -62,30 +76,80 @@ pub(super) fn evaluate_batch(
     keys: &[Bytes],
     previous: &[Option<Bytes>],
 ) -> (BatchOutcome, Vec<Change>) {
-    let mut outcome = BatchOutcome { applied: true, results: Vec::new() };
-    let (mut changes, arena) = (vec![Change::None; keys.len()], Bump::new());
-    for group in batch.iterate_groups() {
-        let (first_result, mut undo_log) = (outcome.results.len(), Vec::new());
-        for operation in group {
-            let index = find_key_index(keys, operation);
-            let current = changes[index].apply_to(&previous[index]);
-            let Some(write) = operation.get_write() else {
-                outcome.results.push(Ok(Response::Value(current.map(copy_bytes))));
-                continue;
-            };
-            let (effect, result) = apply_mutation(&write.to_ref(), current, false, &arena);
-            outcome.results.push(result.into_response().expect("a plain value blocks no write"));
-            if effect.is_applied() && matches!(operation, BatchOperation::Write(_)) {
-                let change = Change::Value(effect.get_value().map(copy_bytes));
-                undo_log.push((index, std::mem::replace(&mut changes[index], change)));
+    let (changes, arena) = (vec![Change::None; keys.len()], Bump::new());
+    let mut evaluation = Evaluation { keys, previous, changes, results: Vec::new(), arena };
+    batch.iterate_groups().for_each(|group| evaluation.run_group(group));
+    let Evaluation { changes, results, .. } = evaluation;
+    (BatchOutcome { applied: !results.iter().any(has_failed), results }, changes)
+}
+
+/// The state of a batch after some of its groups.
+struct Evaluation<'a> {
+    keys: &'a [Bytes],
+    previous: &'a [Option<Bytes>],
+    changes: Vec<Change>,
+    results: Vec<Result<Response, Error>>,
+    arena: Bump,
+}
+
+/// The index of each key that a group has changed, and its change before that.
+type UndoLog = Vec<(usize, Change)>;
+
+impl Evaluation<'_> {
+    fn run_group(&mut self, group: &[BatchOperation]) {
+        let (first_result, mut undo_log) = (self.results.len(), UndoLog::new());
+        let Some(position) = find_idempotency_key(group) else {
+            return self.run_operations(group, &mut undo_log);
+        };
+        let index = find_key_index(self.keys, &group[position]);
+        if let Some(record) = self.changes[index].apply_to(&self.previous[index]) {
+            let mut results = decode_record(group, record)
+                .unwrap_or_else(|| vec![Err(Error::IdempotencyKeyReused); group.len()]);
+            results[position].iter_mut().for_each(|result| *result = create_once_result(true));
+            return self.results.extend(results);
+        }
+        self.run_operations(group, &mut undo_log);
+        match encode_record(group, &self.results[first_result..]) {
+            Ok(record) => self.changes[index] = Change::Value(Some(record)),
+            Err(error) => {
+                self.undo_changes(&mut undo_log);
+                self.results[first_result..].fill(Err(error));
             }
         }
-        if outcome.results[first_result..].iter().any(has_failed) {
-            outcome.applied = false;
-            undo_log.into_iter().rev().for_each(|(index, change)| changes[index] = change);
+    }
+
+    /// Adds the results of `group`, and its changes unless a condition fails.
+    fn run_operations(&mut self, group: &[BatchOperation], undo_log: &mut UndoLog) {
+        let first_result = self.results.len();
+        for operation in group {
+            let index = find_key_index(self.keys, operation);
+            let current = self.changes[index].apply_to(&self.previous[index]);
+            let Some(write) = operation.get_write() else {
+                self.results.push(Ok(match operation {
+                    BatchOperation::Once(_) => create_once_result(false),
+                    _ => Response::Value(current.map(copy_bytes)),
+                }));
+                continue;
+            };
+            let (effect, result) = apply_mutation(&write.to_ref(), current, false, &self.arena);
+            self.results.push(result.into_response().expect("a plain value blocks no write"));
+            if effect.is_applied() && matches!(operation, BatchOperation::Write(_)) {
+                let change = Change::Value(effect.get_value().map(copy_bytes));
+                undo_log.push((index, std::mem::replace(&mut self.changes[index], change)));
+            }
+        }
+        if self.results[first_result..].iter().any(has_failed) {
+            self.undo_changes(undo_log);
         }
     }
-    (outcome, changes)
+
+    fn undo_changes(&mut self, undo_log: &mut UndoLog) {
+        undo_log.drain(..).rev().for_each(|(index, change)| self.changes[index] = change);
+    }
+}
+
+fn create_once_result(is_repeated: bool) -> Response {
+    Response::Written { applied: true, existed: is_repeated, previous: None }
 }
 
 fn has_failed(result: &Result<Response, Error>) -> bool {

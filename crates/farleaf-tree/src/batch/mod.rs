@@ -16,12 +16,14 @@
 //! | --- | --- |
 //! | `owner` | Steps 1 to 5 |
 //! | `evaluation` | The results and the new values of a batch |
+//! | `record` | The results that an idempotency key stores |
 //! | `blocked` | The writes that an envelope blocks, and when they abort its batch |
 //! | `settlement` | Finishing the batch of any envelope |
 
 mod blocked;
 mod evaluation;
 mod owner;
+mod record;
 mod settlement;
 
 pub(crate) use self::owner::BatchOwner;

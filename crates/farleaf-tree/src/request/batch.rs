@@ -13,20 +13,31 @@ pub enum BatchOperation {
     Write(Write),
     /// Tests the condition of a write, and changes nothing. Its result is that of the write.
     Check(Write),
+    /// The idempotency key of its group, as [`WriteBatch::apply_once`] describes. Its result is
+    /// [`Response::Written`](crate::Response::Written), where `existed` tells whether the group has run before.
+    Once(Bytes),
 }
 
 impl BatchOperation {
     /// Returns its key.
     pub fn get_key(&self) -> &Bytes {
         match self {
-            Self::Get(key) | Self::Write(Write { key, .. }) | Self::Check(Write { key, .. }) => key,
+            Self::Get(key)
+            | Self::Once(key)
+            | Self::Write(Write { key, .. })
+            | Self::Check(Write { key, .. }) => key,
         }
     }
 
-    /// Returns its write, unless it is a [`BatchOperation::Get`].
+    /// Returns its write, if it is a [`BatchOperation::Write`] or a [`BatchOperation::Check`].
     pub fn get_write(&self) -> Option<&Write> {
         if let Self::Write(write) | Self::Check(write) = self { Some(write) } else { None }
     }
+}
+
+/// Returns the index of the first [`BatchOperation::Once`].
+pub(crate) fn find_idempotency_key(operations: &[BatchOperation]) -> Option<usize> {
+    operations.iter().position(|operation| matches!(operation, BatchOperation::Once(_)))
 }
 
 /// Operations on any keys that take effect at one moment, in their order. If the condition of one fails, none
@@ -95,6 +106,15 @@ impl WriteBatch {
         self.push(BatchOperation::Write(Write::for_increment(copy_bytes(key.as_ref()), amount)))
     }
 
+    /// Makes the batch, or its current group, safe to repeat. Its first run stores its results under `key`. A later
+    /// run changes nothing and returns those results, also if a condition had failed.
+    ///
+    /// Each operation fails with [`Error::IdempotencyKeyReused`] if `key` has any other value, and with
+    /// [`Error::InvalidRequest`] if the results exceed 64 KiB. Delete `key` once no repetition can follow.
+    pub fn apply_once(&mut self, key: impl AsRef<[u8]>) -> &mut Self {
+        self.push(BatchOperation::Once(copy_bytes(key.as_ref())))
+    }
+
     /// Starts a new *group* of operations. A failed condition cancels only the operations of its group, as it
     /// does only its command in a Redis transaction. All groups still take effect at one moment.
     pub fn start_group(&mut self) -> &mut Self {
@@ -123,6 +143,15 @@ impl WriteBatch {
         for operation in &self.operations {
             check_key(operation.get_key())?;
             operation.get_write().map_or(Ok(()), Write::validate)?;
+        }
+        for group in self.iterate_groups() {
+            let Some(index) = find_idempotency_key(group) else { continue };
+            let uses_key = |it: &&BatchOperation| it.get_key() == group[index].get_key();
+            if find_idempotency_key(&group[index + 1..]).is_some() {
+                return Err(Error::InvalidRequest("a group has two idempotency keys"));
+            } else if group.iter().filter(uses_key).count() > 1 {
+                return Err(Error::InvalidRequest("an operation uses its own idempotency key"));
+            }
         }
         let key_bytes: usize = self.operations.iter().map(|it| it.get_key().len()).sum();
         match self.operations.len() <= MAX_BATCH_OPERATIONS && key_bytes <= MAX_BATCH_KEY_BYTES {

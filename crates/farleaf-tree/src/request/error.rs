@@ -57,6 +57,9 @@ pub enum Error {
     /// The sum of an increment is not an `i64`.
     #[error("increment or decrement would overflow")]
     Overflow,
+    /// The [idempotency key](crate::WriteBatch::apply_once) has a value that is not the record of these operations.
+    #[error("the idempotency key is in use for another request")]
+    IdempotencyKeyReused,
     /// The pool has format level 3, which has no counters and no batches.
     #[error("counters and batches need a pool of format level 4: run `farleaf upgrade`")]
     UpgradeRequired,

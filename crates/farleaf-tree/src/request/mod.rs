@@ -10,6 +10,7 @@ use std::ops::Bound;
 
 pub use farleaf_pool::SnapshotEnd;
 
+pub(crate) use self::batch::find_idempotency_key;
 pub use self::batch::{BatchOperation, WriteBatch};
 pub use self::error::{
     Cause, Error, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES,

@@ -61,6 +61,6 @@ pub struct BatchOutcome {
     /// [groups](crate::WriteBatch::start_group).
     pub applied: bool,
     /// The result of each operation after the earlier ones. `applied` of a write tells only whether its own
-    /// condition held. The errors are those of increments.
+    /// condition held. The errors are those of increments and of idempotency keys.
     pub results: Vec<Result<Response, Error>>,
 }
