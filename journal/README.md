@@ -105,7 +105,6 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A lookup just before a running range delete can take 62 round trips](bug-lookup-beside-range-delete.md)
 - [A batch of moves on a slow link can outlast the timeout of a write](bug-move-batch-outlasts-requests.md)
 - [`recover` could lead to old values without an accepted loss](bug-old-data-after-recovery.md)
-- [Overlapping batches deadlock and time out](bug-overlapping-batches-deadlock.md)
 - [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
 - [A long DELRANGE of a connected client stops if much input is behind it](bug-range-delete-stops-behind-unread-input.md)
 - [Slow workers can hold all copy locks of a re-replication](bug-slow-copiers-hold-all-slots.md)
@@ -202,6 +201,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [An observer fails when the epoch changes](bug-observer-meets-new-epoch.md)
 - [One server or observer keeps other processes out](bug-odd-server-blocks-join.md)
 - [Six deviations in messages, exit statuses and escaping](bug-output-deviations.md)
+- [Overlapping batches deadlocked and timed out](bug-overlapping-batches-deadlock.md)
 - [An overload with many depots misdirected more reads](bug-overload-misdirects-reads.md)
 - [Shorter overwrites used up the reserve of a full pool](bug-overwrites-use-reserve.md)
 - [The layout of many leaves in one poll could outlast a lease](bug-packing-outlasts-lease.md)

@@ -312,7 +312,7 @@ impl PendingTable {
     }
 
     /// Adds a step that the caller starts. It has no id if `parent` has failed already.
-    pub(crate) fn add_step(
+    fn add_step(
         &self,
         request: Request,
         parent: Option<RequestId>,
@@ -325,14 +325,6 @@ impl PendingTable {
             id
         });
         (id, async { receiver.await.unwrap_or(Err(Error::NotApplied(Cause::Cancelled))) })
-    }
-
-    /// Returns when a pending request was submitted, or its parent if it has one.
-    pub(crate) fn get_origin_time(&self, id: RequestId) -> Option<Timestamp> {
-        let state = self.state.borrow();
-        let request = state.find(id)?;
-        let parent = request.is_step.then(|| state.steps[request.tag as usize].parent).flatten();
-        Some(parent.and_then(|id| state.find(id)).unwrap_or(request).submitted_at)
     }
 
     /// Has the engine start a write that is not running.

@@ -161,7 +161,7 @@ fn a_write_aborts_the_batch_of_a_slow_worker_that_keeps_its_lease() {
 
 #[test]
 fn overlapping_batches_of_many_workers_all_commit() {
-    let mut event = RequiredEvent::new("deadlocked_batch_aborted");
+    let mut event = RequiredEvent::new("intent_withdrawn");
     let (mut cluster, mut random) =
         (Cluster::new(1, create_options(Some(4), 4)), Rng::with_seed(1));
     let (workers, mut expected, mut tags) = (cluster.connect_workers(4), [0; 16], Vec::new());
@@ -361,4 +361,43 @@ fn a_batch_with_an_idempotency_key_applies_once_wherever_its_first_owner_stops()
         assert!(cluster.check_pool().ok);
     }
     assert_eq!(outcomes.len(), 2);
+}
+
+/// Runs closed-loop clients with batches of `batch_size` random keys of `key_count`, all of which must commit. Returns
+/// the batches per second.
+fn measure_batch_rate(
+    [worker_count, client_count]: [usize; 2],
+    [batch_size, key_count]: [usize; 2],
+) -> f64 {
+    const BATCH_COUNT: usize = 100;
+    let (mut cluster, mut random) = (Cluster::new(1, create_options(None, 8)), Rng::with_seed(1));
+    let workers = cluster.connect_workers(worker_count);
+    let (started_at, mut tags) = (cluster.network.get_time(), vec![0; client_count]);
+    for _ in 0..BATCH_COUNT {
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) < client_count);
+        let client = tags.iter().position(|&tag| !cluster.is_pending(tag)).unwrap();
+        let mut batch = WriteBatch::new();
+        for index in random.choose_multiple(0..key_count as u64, batch_size) {
+            batch.put(create_key(index), "value");
+        }
+        tags[client] = cluster.submit(workers[client % worker_count], Request::Batch(batch));
+    }
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    assert_eq!(cluster.take_completions().find_map(|completion| completion.result.err()), None);
+    assert_eq!(cluster.network.get_event_count("batch_retried"), 0);
+    BATCH_COUNT as f64 / (cluster.network.get_time() - started_at).as_secs_f64()
+}
+
+#[test]
+fn large_overlapping_batches_abort_none_and_keep_a_quarter_of_the_rate_of_one_client() {
+    for sizes in [[100, 1000], [10, 100]] {
+        let single_rate = measure_batch_rate([1, 1], sizes);
+        for worker_count in [2, 8] {
+            let rate = measure_batch_rate([worker_count, 16], sizes);
+            assert!(
+                rate > single_rate / 4.0,
+                "{sizes:?}, {worker_count} workers: {rate} of {single_rate}"
+            );
+        }
+    }
 }

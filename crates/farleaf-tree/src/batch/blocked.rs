@@ -1,8 +1,5 @@
-//! The writes that an envelope blocks. One task per key waits for the decision of its batch, and settles it.
-//!
-//! The task aborts a batch whose lease has ended, or that stays undecided for too long. A batch waits for its anchor
-//! without any envelope, and for its other keys with one on the anchor. So the batches of a deadlock have distinct
-//! anchors, and one of them waits for a batch with a higher anchor. It aborts that batch after a shorter wait.
+//! The writes and the batches that an envelope blocks. One task per key waits for the decision of its batch, and
+//! settles it. The task aborts a batch whose lease has ended, or that stays undecided for too long.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -10,35 +7,36 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
+use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 
 use super::settlement::{Settler, UndecidedBatch};
 use crate::context::{Context, deref_to_context};
-use crate::format::envelope::Envelope;
 use crate::key::copy_bytes;
 use crate::pending::RequestId;
-use crate::request::{BatchId, BatchStep, Bytes, Condition, Error, Request, Response, Write};
+use crate::request::{BatchId, BatchStep, Bytes, Cause, Condition, Error, Response, Write};
 
 /// A write waits this long for the batch of a live lease, which leaves it as long again within the 2 s of a takeover.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A batch that waits for no other takes about half as many frames in a row.
-const DEADLOCK_FRAMES: u32 = 32;
+/// A key is read again after at most this share of the wait so far, which bounds the time that it stays unused.
+const POLL_DIVISOR: u32 = 8;
 /// With this many keys, those for which no write waits are ignored.
 const MAX_ABANDONED_KEYS: usize = 1024;
+/// The result of a prepare step that has met an envelope. No caller sees it.
+const BLOCKED: Error = Error::InvalidRequest("the key has an envelope");
 
-struct BlockedWrite {
+struct Waiter {
     id: RequestId,
     submitted_at: Timestamp,
-    is_prepare: bool,
-    /// The anchor of its batch, if it prepares an intent.
-    anchor: Option<Bytes>,
+    /// Wakes a batch. A single write has none, and is started again.
+    sender: Option<oneshot::Sender<Result<(), Error>>>,
 }
 
 pub(super) struct BlockedWrites {
     context: Rc<Context>,
     settler: Rc<Settler>,
     /// Each key has a task. Its oldest request is first.
-    queues: RefCell<FxHashMap<Bytes, VecDeque<BlockedWrite>>>,
+    queues: RefCell<FxHashMap<Bytes, VecDeque<Waiter>>>,
 }
 
 deref_to_context!(BlockedWrites);
@@ -51,43 +49,63 @@ impl BlockedWrites {
         blocked
     }
 
-    /// Runs `prepare` as a step of `parent`, behind the older batches that wait for its key.
-    pub(super) async fn run_prepare(
-        self: &Rc<Self>,
-        prepare: Write,
-        parent: RequestId,
-    ) -> Result<Response, Error> {
-        let is_blocked = self.queues.borrow().contains_key(&prepare.key);
-        let (id, result) = self.worker.pending.add_step(Request::Write(prepare), Some(parent));
-        id.inspect(|&id| {
-            if is_blocked { self.add_write(id) } else { self.worker.pending.resume_write(id) }
-        });
-        result.await
+    /// Returns whether a request of this worker waits for `key`.
+    pub(super) fn has_waiter(&self, key: &[u8]) -> bool {
+        self.queues.borrow().contains_key(key)
     }
 
-    async fn receive_writes(self: Rc<Self>) {
-        loop {
-            self.blocked_writes.take_items().await.into_iter().for_each(|id| self.add_write(id));
+    /// Runs `prepare` as a step of `batch`. Returns `None` if its key has an envelope.
+    pub(super) async fn run_prepare(
+        &self,
+        prepare: Write,
+        batch: RequestId,
+    ) -> Result<Option<Response>, Error> {
+        match self.worker.pending.run_step(prepare, Some(batch)).await {
+            Err(BLOCKED) => Ok(None),
+            result => result.map(Some),
         }
     }
 
-    fn add_write(self: &Rc<Self>, id: RequestId) {
+    /// Waits until `key` has been without an envelope, and `batch` is the oldest that waits for it.
+    pub(super) async fn wait_for_key(
+        self: &Rc<Self>,
+        key: &[u8],
+        batch: RequestId,
+    ) -> Result<(), Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.add_waiter(key, batch, Some(sender));
+        let result = self.fabric.run_with_timeout(self.worker.options.timeout, receiver).await;
+        result.and_then(Result::ok).unwrap_or(Err(Error::NotApplied(Cause::Timeout)))
+    }
+
+    async fn receive_writes(self: Rc<Self>) {
         let pending = &self.worker.pending;
-        pending.mark_waiting(id);
-        let Some((write, submitted_at)) = pending.get_write(id).zip(pending.get_origin_time(id))
-        else {
-            return;
-        };
-        self.fabric.count_event("write_blocked_by_batch");
-        let is_prepare = write.condition == Condition::BatchStep(BatchStep::Prepare);
-        let anchor = write.value.as_deref().filter(|_| is_prepare).and_then(Envelope::find_anchor);
-        self.watch_key(&write.key);
-        self.with_queue(&write.key, |queue| {
+        loop {
+            for id in self.blocked_writes.take_items().await {
+                pending.mark_waiting(id);
+                let Some(write) = pending.get_write(id) else { continue };
+                self.fabric.count_event("write_blocked_by_batch");
+                if write.condition == Condition::BatchStep(BatchStep::Prepare) {
+                    drop(write);
+                    pending.complete(id, Err(BLOCKED), None);
+                } else {
+                    self.add_waiter(&write.key, id, None);
+                }
+            }
+        }
+    }
+
+    fn add_waiter(
+        self: &Rc<Self>,
+        key: &[u8],
+        id: RequestId,
+        sender: Option<oneshot::Sender<Result<(), Error>>>,
+    ) {
+        let Some(submitted_at) = self.worker.pending.get_submission_time(id) else { return };
+        self.watch_key(key);
+        self.with_queue(key, |queue| {
             let index = queue.partition_point(|other| other.submitted_at <= submitted_at);
-            queue.insert(
-                index,
-                BlockedWrite { id, submitted_at, is_prepare, anchor: anchor.map(copy_bytes) },
-            );
+            queue.insert(index, Waiter { id, submitted_at, sender });
         });
     }
 
@@ -108,11 +126,7 @@ impl BlockedWrites {
         });
     }
 
-    fn with_queue<T>(
-        &self,
-        key: &[u8],
-        access: impl FnOnce(&mut VecDeque<BlockedWrite>) -> T,
-    ) -> T {
+    fn with_queue<T>(&self, key: &[u8], access: impl FnOnce(&mut VecDeque<Waiter>) -> T) -> T {
         access(self.queues.borrow_mut().get_mut(key).expect("the key has a task"))
     }
 
@@ -124,9 +138,14 @@ impl BlockedWrites {
                 Ok(false) => {}
                 Err(Error::OutcomeUnknown(_)) => self.session.back_off(0).await,
                 Err(error) if error.get_cause().is_timeout() => {}
-                Err(error) => self.with_queue(&key, |queue| {
-                    queue.drain(..).for_each(|it| pending.complete(it.id, Err(error.clone()), None))
-                }),
+                Err(error) => {
+                    for waiter in self.with_queue(&key, std::mem::take) {
+                        match waiter.sender {
+                            Some(sender) => _ = sender.send(Err(error.clone())),
+                            None => pending.complete(waiter.id, Err(error.clone()), None),
+                        }
+                    }
+                }
             }
             self.with_queue(&key, |queue| queue.retain(|it| pending.is_pending(it.id)));
             if self.with_queue(&key, |queue| queue.is_empty()) {
@@ -137,38 +156,30 @@ impl BlockedWrites {
     }
 
     /// Returns whether `key` has been without an envelope. Otherwise it has aborted its batch or slept. `wait`
-    /// is the undecided batch of the previous call, the time of its discovery, and the number of sleeps since.
+    /// is the undecided batch of the previous call, and the time of its discovery.
     async fn settle_key(
         &self,
         key: &[u8],
-        wait: &mut Option<(BatchId, Timestamp, u32)>,
+        wait: &mut Option<(BatchId, Timestamp)>,
     ) -> Result<bool, Error> {
         let Some(batch) = self.settler.settle_key(key).await? else { return Ok(true) };
         let now = self.fabric.get_time();
-        wait.take_if(|(id, ..)| *id != batch.id);
-        let (_, started_at, sleep_count) = wait.get_or_insert((batch.id, now, 0));
-        if self.should_abort(key, &batch, now - *started_at).await {
+        wait.take_if(|(id, _)| *id != batch.id);
+        let wait_time = now - wait.get_or_insert((batch.id, now)).1;
+        if self.should_abort(&batch, wait_time).await {
             self.settler.decide_batch(&batch.anchor, batch.id).await?;
             self.settler.settle_key(key).await.map(|batch| batch.is_none())
         } else {
-            *sleep_count += 1;
-            self.session.back_off(*sleep_count / 2).await;
+            self.fabric.sleep((wait_time / POLL_DIVISOR).min(ABORT_TIMEOUT / 20)).await;
             Ok(false)
         }
     }
 
-    async fn should_abort(&self, key: &[u8], batch: &UndecidedBatch, wait_time: Duration) -> bool {
-        let has_priority =
-            |write: &BlockedWrite| write.anchor.as_ref().is_some_and(|it| *it < batch.anchor);
+    async fn should_abort(&self, batch: &UndecidedBatch, wait_time: Duration) -> bool {
         if !self.session.directory.check_live(batch.id.lease).await {
             self.fabric.count_event("batch_of_ended_lease_aborted");
         } else if wait_time >= ABORT_TIMEOUT {
             self.fabric.count_event("overdue_batch_aborted");
-        } else if wait_time
-            >= (self.fabric.get_frame_round_trip() + self.fabric.get_pace()) * DEADLOCK_FRAMES
-            && self.with_queue(key, |queue| queue.iter().any(has_priority))
-        {
-            self.fabric.count_event("deadlocked_batch_aborted");
         } else {
             return false;
         }
@@ -179,10 +190,15 @@ impl BlockedWrites {
     fn resume_writes(&self, key: &[u8]) {
         let pending = &self.worker.pending;
         self.with_queue(key, |queue| {
-            queue.retain(|write| pending.is_pending(write.id));
-            queue.iter().filter(|it| !it.is_prepare).for_each(|it| pending.resume_write(it.id));
-            queue.retain(|write| write.is_prepare);
-            queue.pop_front().inspect(|write| pending.resume_write(write.id));
+            queue.retain(|waiter| pending.is_pending(waiter.id));
+            queue
+                .iter()
+                .filter(|it| it.sender.is_none())
+                .for_each(|it| pending.resume_write(it.id));
+            queue.retain(|waiter| waiter.sender.is_some());
+            if let Some(sender) = queue.pop_front().and_then(|waiter| waiter.sender) {
+                _ = sender.send(Ok(()));
+            }
         });
     }
 }

@@ -3,7 +3,7 @@
 //! The *anchor* of a batch is its lowest key. Its [envelope](crate::format::envelope) alone decides the batch.
 //!
 //! 1. The owner wraps the value of the anchor in a pending envelope.
-//! 2. It wraps the values of the other keys in intents. An envelope blocks all other writes to its key.
+//! 2. It wraps the values of the other keys in intents, in ascending stages. An envelope blocks all other writes to its key.
 //! 3. It evaluates the batch on the wrapped values, and corrects the intents whose effect it had mispredicted.
 //! 4. It replaces the pending envelope with a commit record. That is the commit, and is acknowledged.
 //! 5. It *settles* the batch: it replaces the intents with their values, and then the commit record.

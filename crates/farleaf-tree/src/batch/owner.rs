@@ -2,8 +2,9 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use farleaf_fabric::{Notify, SeededBug, Semaphore};
+use farleaf_fabric::{Notify, SeededBug, Semaphore, Timestamp};
 use futures::future::join_all;
 
 use super::blocked::BlockedWrites;
@@ -25,6 +26,10 @@ const MAX_RUNNING_KEYS: usize = 4096;
 /// After this many failures, the envelopes of an attempt are left to whoever meets them. Batches on an unreadable
 /// leaf would otherwise keep all permits.
 const MAX_REMOVAL_COUNT: usize = 3;
+/// For this long after a conflict, the stages of all batches grow by `STAGE_GROWTH` from one key on. That bounds the
+/// intents that are withdrawn again. Otherwise all keys after the anchor are one stage.
+const CONFLICT_MEMORY: Duration = Duration::from_millis(100);
+const STAGE_GROWTH: usize = 4;
 
 pub(crate) struct BatchOwner {
     context: Rc<Context>,
@@ -32,6 +37,8 @@ pub(crate) struct BatchOwner {
     blocked: Rc<BlockedWrites>,
     key_permits: Rc<Semaphore>,
     attempt_count: Cell<u64>,
+    /// When a batch has last met the envelope of another.
+    contended_at: Cell<Option<Timestamp>>,
     running_count: Cell<usize>,
     batch_finished: Notify,
 }
@@ -86,6 +93,7 @@ impl BatchOwner {
             blocked,
             key_permits,
             attempt_count,
+            contended_at: Cell::default(),
             running_count,
             batch_finished,
         })
@@ -106,6 +114,10 @@ impl BatchOwner {
     /// Waits until every batch is settled.
     pub(crate) async fn wait_until_idle(&self) {
         self.batch_finished.wait_until(|| self.running_count.get() == 0).await;
+    }
+
+    fn expects_conflict(&self) -> bool {
+        self.contended_at.get().is_some_and(|time| self.fabric.get_time() < time + CONFLICT_MEMORY)
     }
 
     /// Calls `read` with the batch of `request`, unless that has timed out.
@@ -189,16 +201,64 @@ impl Attempt<'_> {
     }
 
     /// Returns the previous values. No intent exists before the anchor has its envelope, or it would look aborted.
+    ///
+    /// It wraps the keys in ascending *stages*, each in parallel. It waits for a key only while it has no higher one,
+    /// so batches cannot deadlock.
     async fn wrap_values(&self, changes: &[Change]) -> Result<Vec<Option<Bytes>>, Error> {
-        let wrap_value = |index: usize| self.wrap_value(index, changes[index].get_effect());
-        let is_parallel = self.owner.fabric.has_bug(SeededBug("intent-before-anchor"));
-        let mut previous = if is_parallel { vec![] } else { vec![Ok(wrap_value(0).await?)] };
-        previous.extend(join_all((previous.len()..self.keys.len()).map(wrap_value)).await);
-        previous.into_iter().collect()
+        let (owner, key_count) = (self.owner, self.keys.len());
+        let mut previous = Vec::with_capacity(key_count);
+        let is_parallel = owner.fabric.has_bug(SeededBug("intent-before-anchor"));
+        let (mut stage_size, mut has_waited) = (if is_parallel { key_count } else { 1 }, false);
+        while previous.len() < key_count {
+            let (start, end) = (previous.len(), key_count.min(previous.len() + stage_size));
+            // The older batches of this worker go first.
+            let is_free = |&index: &usize| {
+                (has_waited && index == start) || !owner.blocked.has_waiter(&self.keys[index])
+            };
+            let wraps = (start..end)
+                .take_while(is_free)
+                .map(|it| self.wrap_value(it, changes[it].get_effect()));
+            let mut values =
+                join_all(wraps).await.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter();
+            previous.extend(values.by_ref().map_while(|value| value));
+            has_waited = previous.len() < end;
+            if has_waited {
+                owner.contended_at.set(Some(owner.fabric.get_time()));
+                self.withdraw_intents((previous.len() + 1..).zip(values)).await?;
+                owner.blocked.wait_for_key(&self.keys[previous.len()], self.request).await?;
+            }
+            stage_size = match has_waited {
+                true => 1,
+                false if owner.expects_conflict() => stage_size * STAGE_GROWTH,
+                false => key_count,
+            };
+        }
+        Ok(previous)
     }
 
-    /// Returns the value of the key at `index`, once it is in an envelope.
-    async fn wrap_value(&self, index: usize, effect: Effect<'_>) -> Result<Option<Bytes>, Error> {
+    /// Restores the keys at the indexes of `values` that are wrapped.
+    async fn withdraw_intents(
+        &self,
+        values: impl Iterator<Item = (usize, Option<Option<Bytes>>)>,
+    ) -> Result<(), Error> {
+        let withdraw_intent = async |(index, value): (usize, Option<Bytes>)| {
+            self.owner.fabric.count_event("intent_withdrawn");
+            self.owner
+                .settler
+                .unwrap_value(&self.keys[index], (self.id, false), value.as_deref())
+                .await
+                .map(drop)
+        };
+        let wrapped = values.filter_map(|(index, value)| Some((index, value?)));
+        join_all(wrapped.map(withdraw_intent)).await.into_iter().collect()
+    }
+
+    /// Wraps the value of the key at `index` and returns it, unless that key has an envelope.
+    async fn wrap_value(
+        &self,
+        index: usize,
+        effect: Effect<'_>,
+    ) -> Result<Option<Option<Bytes>>, Error> {
         let mut expected: Option<Bytes> = None;
         loop {
             let write = Write {
@@ -208,9 +268,12 @@ impl Attempt<'_> {
                 return_previous: true,
             };
             match self.owner.blocked.run_prepare(write, self.request).await? {
-                Response::Written { applied: true, previous, .. } => return Ok(previous),
-                Response::Written { previous, .. } => expected = previous,
-                response => unreachable!("{response:?} does not answer a step"),
+                None => return Ok(None),
+                Some(Response::Written { applied: true, previous, .. }) => {
+                    return Ok(Some(previous));
+                }
+                Some(Response::Written { previous, .. }) => expected = previous,
+                Some(response) => unreachable!("{response:?} does not answer a step"),
             }
         }
     }
