@@ -12,6 +12,7 @@ pub(crate) enum Command {
     Keys(KeysCommand),
     Range(RangeCommand),
     Batch(BatchCommand),
+    Snapshot,
     Local(LocalCommand),
 }
 
@@ -157,6 +158,7 @@ pub(crate) const SPECIFICATIONS: &[Specification] = {
         specify("delrange", Range(RangeCommand::Delete), 3, Write),
         specify("countrange", Range(RangeCommand::Count), -3, Read),
         specify("scan", Range(RangeCommand::Scan), -2, Read),
+        specify("snapshot", Command::Snapshot, -2, Read),
         specify("dbsize", Range(RangeCommand::Size), 1, Read),
         specify("type", Key(KeyCommand::Describe(Property::Type)), 2, Read),
         specify("strlen", Key(KeyCommand::Describe(Property::Length)), 2, Read),
@@ -220,6 +222,10 @@ pub(crate) enum Refusal {
     WatchedTransaction,
     #[error("ERR Farleaf does not support CLIENT REPLY, and closes the connection")]
     ReplySuppression,
+    #[error(
+        "NOSNAPSHOT this connection has no snapshot '{0}': only the one that has created it can use it"
+    )]
+    UnknownSnapshot(Quoted),
     #[error("NOAUTH Authentication required.")]
     NotAuthenticated,
     #[error("NOPERM this user has no permissions to run the '{0}' command")]

@@ -125,7 +125,7 @@ fn write_specification(specification: &Specification, encoder: &mut Encoder<'_>)
         Command::Key(_) | Command::Batch(BatchCommand::Once) => [1, 1, 1],
         Command::Keys(_) => [1, -1, 1],
         Command::Batch(_) => [1, -1, 2],
-        Command::Range(_) | Command::Local(_) => [0, 0, 0],
+        Command::Range(_) | Command::Snapshot | Command::Local(_) => [0, 0, 0],
     };
     let flag = match specification.class {
         Class::Read => "readonly",

@@ -44,6 +44,7 @@ mod scheduler;
 mod server;
 mod session;
 mod slow_log;
+mod snapshots;
 mod transaction;
 mod users;
 mod worker_metrics;

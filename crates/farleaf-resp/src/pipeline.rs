@@ -350,6 +350,9 @@ impl Pipeline {
         step: &mut Step,
     ) {
         self.estimate.record_result(&result);
+        if let Ok(Response::Snapshot(snapshot)) = &result {
+            self.session.snapshots.add_snapshot(snapshot.clone());
+        }
         let allowed_bytes = self.scheduler.get_reservation(sequence) + free_bytes;
         if measure_result(&result) > allowed_bytes {
             match &mut result {
@@ -456,6 +459,13 @@ impl Pipeline {
                     (request, Source::Operation)
                 }
             },
+            Command::Snapshot => match self.session.snapshots.parse_command(arguments)? {
+                Some(request) => (request, Source::Operation),
+                None => {
+                    self.replies.push_literal(b"+OK\r\n");
+                    return Ok(true);
+                }
+            },
             Command::Batch(_) => {
                 let mut transaction = Transaction::default();
                 transaction.add_command(command, arguments)?;
@@ -467,7 +477,9 @@ impl Pipeline {
             }
         };
         let mut reserved_bytes = self.estimate.get_reservation(&request);
-        if let Request::Scan { limit, .. } = &mut request
+        let read =
+            if let Request::AtSnapshot(_, read) = &mut request { read } else { &mut request };
+        if let Request::Scan { limit, .. } = read
             && reserved_bytes > room.free_bytes
             && !self.has_expired_input()
         {
@@ -518,6 +530,7 @@ impl Pipeline {
             | Command::Range(RangeCommand::Delete) => Some(Lane::Delete),
             Command::Key(KeyCommand::Get | KeyCommand::Describe(_))
             | Command::Keys(_)
+            | Command::Snapshot
             | Command::Range(_) => None,
             _ => Some(Lane::Write),
         };

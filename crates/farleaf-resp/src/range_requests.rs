@@ -89,7 +89,7 @@ fn create_empty_range() -> KeyRange {
 }
 
 /// `RANGE min max [REV] [LIMIT n]`
-fn parse_page(arguments: Arguments<'_>) -> Result<Request, Refusal> {
+pub(crate) fn parse_page(arguments: Arguments<'_>) -> Result<Request, Refusal> {
     let range = parse_range(arguments)?;
     let (mut reverse, mut limit) = (false, DEFAULT_PAGE_LIMIT);
     let mut options = arguments.iter_from(3);

@@ -139,6 +139,7 @@ pub(crate) fn get_error_code(error: &Error) -> &'static str {
         _ if error.may_have_applied() => "UNKNOWN",
         Error::NotApplied(_) => "TRYAGAIN",
         Error::PoolFull => "OOM",
+        Error::SnapshotEnded(_) => "NOSNAPSHOT",
         Error::DataLost | Error::PoolLost => "LOST",
         _ => "ERR",
     }
@@ -170,7 +171,7 @@ pub(crate) fn write_response(encoder: &mut Encoder<'_>, response: &Response, sou
             encoder.write_integer(count.cast_signed());
         }
         Response::Keys { keys, cursor } => write_keys(encoder, keys, *cursor, |_| true),
-        Response::Snapshot(_) => unreachable!("no command creates a snapshot"),
+        Response::Snapshot(snapshot) => encoder.write_bulk(snapshot.to_string().as_bytes()),
     }
 }
 

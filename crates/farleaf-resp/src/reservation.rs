@@ -62,6 +62,9 @@ impl SizeEstimate {
             &Request::ListKeys { min_count, .. } => {
                 (min_count + LEAF_KEY_COUNT) * (MAX_KEY_BYTES + ENTRY_OVERHEAD_BYTES)
             }
+            // Its lookup cannot be discarded and repeated.
+            Request::AtSnapshot(_, read) if matches!(**read, Request::Get(_)) => MAX_VALUE_BYTES,
+            Request::AtSnapshot(_, scan) => return self.get_reservation(scan),
             _ => 0,
         };
         OPERATION_BYTES + COPY_COUNT * byte_count

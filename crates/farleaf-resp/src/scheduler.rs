@@ -326,6 +326,10 @@ impl Scheduler {
                 self.add_range(PendingRange::for_batch(sequence, batch));
                 OperationKind::Batch
             }
+            Request::CreateSnapshot | Request::AtSnapshot(..) => {
+                self.add_range(PendingRange::for_snapshot(sequence, &request));
+                OperationKind::Scan
+            }
             _ => unreachable!("no command has {request:?}"),
         };
         self.reserved_bytes += reserved_bytes;

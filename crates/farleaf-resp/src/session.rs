@@ -9,6 +9,7 @@ use crate::encoder::{Encoder, Protocol};
 use crate::introspection::{COMPATIBLE_VERSION, write_commands, write_config, write_info};
 use crate::parser::Arguments;
 use crate::server::Shared;
+use crate::snapshots::Snapshots;
 use crate::transaction::{Transaction, TransactionState};
 use crate::users::{DEFAULT_USER, Role};
 
@@ -19,6 +20,7 @@ pub(crate) struct Session {
     pub(crate) unauthenticated_since: Option<Instant>,
     role: Role,
     transaction: TransactionState,
+    pub(crate) snapshots: Snapshots,
     /// `WATCH` was refused. The client may not have waited for that reply, so its next `EXEC` fails too.
     has_watched: bool,
     has_sent_hello: bool,
@@ -34,6 +36,7 @@ impl Session {
             unauthenticated_since: None,
             role: Role::ReadOnly,
             transaction: TransactionState::None,
+            snapshots: Snapshots::default(),
             has_watched: false,
             has_sent_hello: false,
             is_go_redis: None,
@@ -206,6 +209,7 @@ impl Session {
                 self.client.with_record(|record| record.name.clear());
                 self.log_out(shared);
                 (self.transaction, self.has_watched) = (TransactionState::None, false);
+                self.snapshots = Snapshots::default();
                 encoder.write_status("RESET");
             }
             (LocalCommand::Multi, _) => {

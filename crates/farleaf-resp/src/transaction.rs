@@ -62,7 +62,7 @@ impl Transaction {
             Command::Batch(command) => {
                 self.add_pairs(arguments, command == BatchCommand::MultiSetAbsent)?
             }
-            Command::Range(_) | Command::Local(_) => {
+            Command::Range(_) | Command::Snapshot | Command::Local(_) => {
                 return Err(Refusal::NotInTransaction(Quoted::new(arguments.get(0))));
             }
             Command::Key(command) => {

@@ -2,7 +2,7 @@
 
 use std::ops::{Bound, RangeBounds};
 
-use farleaf::{Bytes, KeyRange, WriteBatch};
+use farleaf::{Bytes, KeyRange, Request, WriteBatch};
 use farleaf_tree::copy_bytes;
 
 use super::Sequence;
@@ -49,6 +49,12 @@ impl PendingRange {
         keys.sort_unstable();
         let bounds = (Bound::Unbounded, Bound::Unbounded);
         Self { sequence, is_write: true, bounds, keys: Some(keys) }
+    }
+
+    /// The creation of a snapshot reads all keys, and a read of one none that can change.
+    pub(super) fn for_snapshot(sequence: Sequence, request: &Request) -> Self {
+        let keys = matches!(request, Request::AtSnapshot(..)).then(Box::default);
+        Self { sequence, is_write: false, bounds: (Bound::Unbounded, Bound::Unbounded), keys }
     }
 
     #[inline]

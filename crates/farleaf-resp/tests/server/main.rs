@@ -9,6 +9,7 @@ mod operation;
 mod pipelines;
 mod sessions;
 mod shutdown;
+mod snapshots;
 mod stock_clients;
 mod support;
 mod transactions;

@@ -37,8 +37,15 @@ impl PartialEq for SnapshotHandle {
 
 impl Eq for SnapshotHandle {}
 
+/// Writes the id as 16 hexadecimal digits.
+impl fmt::Display for SnapshotHandle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.get_id())
+    }
+}
+
 impl fmt::Debug for SnapshotHandle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "SnapshotHandle({:016x})", self.get_id())
+        write!(formatter, "SnapshotHandle({self})")
     }
 }
