@@ -80,6 +80,37 @@ impl Connection {
         requests.into_iter().enumerate().map(complete_request).collect()
     }
 
+    /// Reads the ledger from a new snapshot, one key at a time.
+    pub fn read_snapshot(&mut self) -> Operation {
+        let (server, request, start_ns) =
+            (self.server, Request::ReadSnapshot, self.clock.get_time_ns());
+        let creation = self.execute_command(&self.encode_request(&request, None));
+        let end_ns = self.clock.get_time_ns();
+        let reply = creation.and_then(|reply| match reply {
+            Value::BulkString(id) => self.read_accounts(&id),
+            error => Ok(error),
+        });
+        let outcome = reply.map_or(Outcome::NoReply, |reply| decode_reply(&request, reply));
+        Operation { server, start_ns, end_ns, request, outcome }
+    }
+
+    /// Returns the keys of the ledger in the snapshot `id` as an array, or the first error, and releases that.
+    fn read_accounts(&mut self, id: &[u8]) -> Result<Value> {
+        let read_account = |index| {
+            let key = self.namespace.encode_account(index);
+            self.execute_command(redis::cmd("SNAPSHOT").arg("GET").arg(id).arg(key))
+        };
+        let replies = (0..=LEDGER_ACCOUNTS).map(read_account).collect::<Result<Vec<_>>>()?;
+        self.execute_command(redis::cmd("SNAPSHOT").arg("RELEASE").arg(id))?;
+        let error = replies.iter().find(|reply| matches!(reply, Value::ServerError(_))).cloned();
+        Ok(error.unwrap_or(Value::Array(replies)))
+    }
+
+    fn execute_command(&mut self, command: &Cmd) -> Result<Value> {
+        self.stream.send_packed_command(&command.get_packed_command())?;
+        Ok(self.stream.recv_response()?)
+    }
+
     /// Returns the first error among the replies, or else the reply to `EXEC`.
     fn execute_transaction(&mut self, commands: &[Cmd]) -> Result<Value> {
         let (multi, exec) = (redis::cmd("MULTI"), redis::cmd("EXEC"));
@@ -134,6 +165,7 @@ impl Connection {
             Request::Count => {
                 command.arg("INCR").arg(self.namespace.encode_account(LEDGER_ACCOUNTS))
             }
+            Request::ReadSnapshot => command.arg("SNAPSHOT").arg("CREATE"),
             Request::ReadLedger => {
                 let keys = (0..=LEDGER_ACCOUNTS).map(|index| self.namespace.encode_account(index));
                 command.arg("MGET").arg(Vec::from_iter(keys))
@@ -174,6 +206,9 @@ fn decode_reply(request: &Request, reply: Value) -> Outcome {
         (_, Value::ServerError(error)) if matches!(error.code(), "TRYAGAIN" | "OOM") => {
             Outcome::NotApplied
         }
+        (Request::ReadSnapshot, Value::ServerError(error)) if error.code() == "NOSNAPSHOT" => {
+            Outcome::NotApplied
+        }
         // A command of the transaction has timed out before it was queued.
         (_, Value::ServerError(error))
             if error.code() == "EXECABORT"
@@ -193,7 +228,7 @@ fn decode_reply(request: &Request, reply: Value) -> Outcome {
         (Delete(_), Value::Int(count @ 0..=1)) => Outcome::Changed(count > 0),
         (DeleteRange(_), Value::Int(count @ 0..)) => Outcome::DeletedCount(count as u64),
         (Request::Count, Value::Int(sum)) => Outcome::Numbers(vec![sum]),
-        (Request::Transfer { .. } | Request::ReadLedger, reply)
+        (Request::Transfer { .. } | Request::ReadLedger | Request::ReadSnapshot, reply)
             if let Ok(numbers) = redis::from_redis_value_ref::<Vec<Option<i64>>>(&reply) =>
         {
             Outcome::Numbers(numbers.into_iter().map(Option::unwrap_or_default).collect())

@@ -69,6 +69,8 @@ pub enum Request {
     Count,
     /// `MGET` of all accounts and the counter, in a transaction.
     ReadLedger,
+    /// `SNAPSHOT CREATE`, `SNAPSHOT GET` of each of those keys, and `SNAPSHOT RELEASE`. Or those keys in a dump.
+    ReadSnapshot,
 }
 
 /// The result of a command.

@@ -19,6 +19,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_PIPELINE_LENGTH: usize = 8;
 /// One of this many pipelines is a transaction.
 const TRANSACTION_ODDS: u8 = 16;
+/// One of this many is a snapshot, which delays all writes.
+const SNAPSHOT_ODDS: u16 = 400;
 /// The shared keys in use form a window that advances, so the final read-back sees the last value
 /// of many keys, and the unresolved writes of each key stay few.
 const SHARED_WINDOW_KEYS: u64 = 256;
@@ -131,6 +133,7 @@ impl Client<'_> {
             let start = Instant::now();
             let completed = match self.generate_overwrites(server) {
                 Some(overwrites) => open_connection.run_pipeline(overwrites),
+                None if self.rng.u16(..SNAPSHOT_ODDS) == 0 => vec![open_connection.read_snapshot()],
                 None if self.rng.u8(..TRANSACTION_ODDS) == 0 => {
                     open_connection.run_transaction(self.generate_transaction())
                 }

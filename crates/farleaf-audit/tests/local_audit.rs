@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use farleaf_audit::check::{Promise, Report, check_history};
-use farleaf_audit::history::{History, Outcome};
+use farleaf_audit::history::{History, Outcome, Request};
 use farleaf_audit::{local, workload};
 
 /// Cargo does not build the binaries of other packages for a test. Naming a test target selects the
@@ -72,6 +72,17 @@ fn keeps_every_promise_under_faults() {
         run_audit(&create_options(build_farleaf(), Duration::from_secs(15)));
     assert!(report.violations.is_empty(), "{report}");
     assert!(report.counts.contains_key("acknowledged transfers"), "{report}");
+
+    // The same history is rejected if a snapshot has half of a transfer.
+    let mut snapshots =
+        history.operations.iter_mut().filter(|it| matches!(it.request, Request::ReadSnapshot));
+    let Some(Outcome::Numbers(balances)) =
+        snapshots.find(|it| it.is_acknowledged()).map(|it| &mut it.outcome)
+    else {
+        panic!("no snapshot was read");
+    };
+    balances[0] -= 1;
+    assert!(check_history(&history).violations.contains_key(&Promise::Atomicity));
 
     // The same history is rejected if the final dump lacks one key in ten.
     let Outcome::Entries(entries) = &mut history.operations.last_mut().unwrap().outcome else {

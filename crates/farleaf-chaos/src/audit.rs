@@ -1,5 +1,8 @@
 //! Checks each finished generation, and deletes it from the pool.
 
+mod snapshots;
+
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
@@ -18,7 +21,7 @@ use parking_lot::Mutex;
 use crate::clock::Clock;
 use crate::protocol::Reply;
 use crate::recorder::{Record, Recorder, create_interval};
-use crate::workload::{DEPOT_COUNT, Operation, Value, get_generation_range};
+use crate::workload::{FIRST_UNUSED_DEPOT, Operation, Value, get_generation_range};
 
 /// The pool must answer a repeated request within this time.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -42,6 +45,8 @@ pub(crate) struct Auditor<'a> {
     violations: Mutex<Vec<String>>,
     /// The ranges whose keys may have vanished, each with the time of the acceptance.
     accepted_losses: Mutex<Vec<(Interval, KeyRange)>>,
+    /// The reads of snapshots, by generation.
+    snapshot_reads: Mutex<BTreeMap<u32, History<Bytes>>>,
 }
 
 impl<'a> Auditor<'a> {
@@ -51,8 +56,17 @@ impl<'a> Auditor<'a> {
         recorder: &'a Recorder,
         deletes_singly: bool,
     ) -> Self {
-        let (deleted_bytes, violations, accepted_losses) = Default::default();
-        Self { client, clock, recorder, deletes_singly, deleted_bytes, violations, accepted_losses }
+        let (deleted_bytes, violations, accepted_losses, snapshot_reads) = Default::default();
+        Self {
+            client,
+            clock,
+            recorder,
+            deletes_singly,
+            deleted_bytes,
+            violations,
+            accepted_losses,
+            snapshot_reads,
+        }
     }
 
     pub(crate) fn get_deleted_bytes(&self) -> u64 {
@@ -105,7 +119,7 @@ impl<'a> Auditor<'a> {
         for first_index in (0..ARCHIVE_PAGE_COUNT).map(|page| page * PAGE_ENTRIES as u64) {
             let mut entries = Entries::default();
             for index in first_index..first_index + PAGE_ENTRIES as u64 {
-                entries.push(&keys::encode(&(DEPOT_COUNT, index)), &Value(index).to_bytes());
+                entries.push(&keys::encode(&(FIRST_UNUSED_DEPOT, index)), &Value(index).to_bytes());
             }
             self.execute_request(&Request::Load(entries), &mut history)?;
         }
@@ -159,12 +173,12 @@ impl<'a> Auditor<'a> {
     /// Reads every key of the generation once more, so that no lost write goes unseen.
     fn audit_generation(&self, generation: u32, records: Vec<Record>) -> Result<()> {
         let (start, operation_count) = (self.clock.get_time(), records.len());
-        let mut history = History::default();
+        let mut history = self.snapshot_reads.lock().remove(&generation).unwrap_or_default();
         for Record { interval, operation, reply } in records {
             let (request, result) = (operation.to_request(), reply.into_result());
             history.record_request(interval, &request, &result, Bytes::from_slice);
         }
-        for depot in 0..DEPOT_COUNT {
+        for depot in 0..FIRST_UNUSED_DEPOT {
             let range = get_generation_range(depot, generation);
             let pages = self.scan_range(range.clone(), &mut history)?;
             if self.deletes_singly {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use farleaf::{ConnectError, Options, Worker};
 
 use crate::protocol::{Assignment, Batch, Reply, read_message, write_message};
-use crate::workload::{Class, Generator, Operation};
+use crate::workload::{Class, Generator, Operation, SeededBug};
 
 /// A read or a write that is due while this many of its kind are pending is skipped. The counts are
 /// separate so that stalled writes do not hide whether reads work.
@@ -19,7 +19,7 @@ const MAX_PENDING_OPERATIONS: usize = 8192;
 /// Operations that are overdue by more than this are skipped, so no burst follows a stall.
 const MAX_BACKLOG: Duration = Duration::from_millis(20);
 const POLL_TIMEOUT: Duration = Duration::from_micros(500);
-/// With `loses_writes`, one in this many tail inserts is lost.
+/// With [`SeededBug::LoseWrites`], one in this many tail inserts is lost.
 const LOST_WRITE_INTERVAL: u64 = 500;
 
 /// Runs one compute server of `farleaf chaos`, as its parent describes on standard input.
@@ -61,7 +61,7 @@ pub fn run_compute_server() -> Result<()> {
             return Ok(());
         }
         for operation in batch.started.drain(..) {
-            let is_lost = assignment.loses_writes
+            let is_lost = assignment.seeded_bug == Some(SeededBug::LoseWrites)
                 && operation.get_class() == Class::TailInsert
                 && next_tag % LOST_WRITE_INTERVAL == 0;
             if is_lost {
@@ -69,7 +69,7 @@ pub fn run_compute_server() -> Result<()> {
                 batch.finished.push((next_tag, reply));
                 pending_counts[get_count_index(&operation)] -= 1;
             } else {
-                worker.submit(next_tag, operation.to_request());
+                worker.submit(next_tag, operation.to_faulty_request(assignment.seeded_bug));
                 pending.insert(next_tag, operation);
             }
             next_tag += 1;

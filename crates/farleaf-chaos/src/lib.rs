@@ -34,6 +34,7 @@ pub use compute::run_compute_server;
 pub use faults::FaultKind;
 pub use report::Report;
 pub use settings::Settings;
+pub use workload::SeededBug;
 
 use crate::audit::Auditor;
 use crate::clock::Clock;
@@ -76,6 +77,7 @@ pub fn run_chaos(settings: &Settings) -> Result<Report> {
             scope.spawn(|| auditor.report_failure(auditor.audit_generations(&is_load_stopped)));
         }
         scope.spawn(|| auditor.overwrite_unknown_writes(&is_load_stopped));
+        scope.spawn(|| auditor.audit_snapshots(&is_load_stopped, settings.seeded_bug));
         let (cluster, faults, crashes) = (&mut cluster, &mut faults, &mut crashes);
         let mut controller =
             Controller { settings, clock, cluster, recorder: &recorder, auditor, faults, crashes };

@@ -4,12 +4,12 @@ use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use anyhow::Result;
-use farleaf::{Bytes, Cause, Entries, Error, Options, Response};
+use farleaf::{BatchOutcome, Bytes, Cause, Entries, Error, Options, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::workload::Operation;
+use crate::workload::{Operation, SeededBug};
 
 /// The only message to a compute server. It stops when its standard input then closes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,8 +22,7 @@ pub(crate) struct Assignment {
     pub(crate) total_rate: f64,
     pub(crate) own_rate: f64,
     pub(crate) max_node_entries: Option<usize>,
-    /// Whether to acknowledge some writes without submitting them.
-    pub(crate) loses_writes: bool,
+    pub(crate) seeded_bug: Option<SeededBug>,
 }
 
 impl Assignment {
@@ -54,6 +53,8 @@ pub(crate) enum Reply {
     Page { entries: Vec<(Bytes, Bytes)>, is_last: bool },
     Deleted(u64),
     Loaded,
+    Counter(i64),
+    Batch { applied: bool, results: Vec<Reply> },
     Failed { may_have_applied: bool, message: String },
 }
 
@@ -70,6 +71,11 @@ impl Reply {
             }
             Ok(Response::Deleted(key_count)) => Self::Deleted(key_count),
             Ok(Response::Loaded) => Self::Loaded,
+            Ok(Response::Counter(sum)) => Self::Counter(sum),
+            Ok(Response::Batch(BatchOutcome { applied, results })) => Self::Batch {
+                applied,
+                results: results.into_iter().map(Self::from_result).collect(),
+            },
             Ok(response) => unreachable!("no operation of the workload has {response:?}"),
             Err(error) => Self::Failed {
                 may_have_applied: error.may_have_applied(),
@@ -92,6 +98,11 @@ impl Reply {
             }
             Self::Deleted(key_count) => Response::Deleted(key_count),
             Self::Loaded => Response::Loaded,
+            Self::Counter(sum) => Response::Counter(sum),
+            Self::Batch { applied, results } => Response::Batch(BatchOutcome {
+                applied,
+                results: results.into_iter().map(Self::into_result).collect(),
+            }),
             Self::Failed { may_have_applied: true, .. } => {
                 return Err(Error::OutcomeUnknown(Cause::Closed));
             }

@@ -30,6 +30,8 @@ pub(crate) fn create_interval(start: Duration, end: Duration) -> Interval {
 #[derive(Clone, Default)]
 pub(crate) struct Totals {
     pub(crate) success_count: u64,
+    /// The snapshots whose accounts were summed.
+    pub(crate) snapshot_count: u64,
     /// The number of failed operations for each error message.
     pub(crate) failure_counts: BTreeMap<String, u64>,
 }
@@ -155,6 +157,10 @@ impl Recorder {
     /// Returns the operations that finished since [`Recorder::start_sampling`].
     pub(crate) fn stop_sampling(&self) -> Vec<Sample> {
         self.state.lock().samples.take().unwrap_or_default()
+    }
+
+    pub(crate) fn count_snapshot(&self) {
+        self.state.lock().totals.snapshot_count += 1;
     }
 
     pub(crate) fn get_totals(&self) -> Totals {

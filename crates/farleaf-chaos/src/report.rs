@@ -175,6 +175,7 @@ pub struct Report {
     operations: u64,
     ops_per_second: f64,
     failed_operations: BTreeMap<String, u64>,
+    snapshots: u64,
     faults: usize,
     fault_kinds: BTreeMap<FaultKind, KindSummary>,
     crashes: CrashCounts,
@@ -206,6 +207,7 @@ impl Report {
             operations: totals.success_count,
             ops_per_second: totals.success_count as f64 / duration.as_secs_f64(),
             failed_operations: totals.failure_counts,
+            snapshots: totals.snapshot_count,
             faults: faults.len(),
             fault_kinds: faults_by_kind
                 .iter()

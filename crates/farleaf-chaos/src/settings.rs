@@ -11,6 +11,7 @@ use farleaf_bench::units::{parse_capacity, parse_count, parse_duration};
 use crate::clock::Clock;
 use crate::faults::{FaultKind, Schedule, Topology};
 use crate::protocol::Assignment;
+use crate::workload::SeededBug;
 
 const DEFAULT_RATE_PER_CORE: usize = 10_000;
 const MAX_DEFAULT_RATE: usize = 150_000;
@@ -66,9 +67,9 @@ pub struct Settings {
     /// Make the memory servers tear reads on purpose, which slows them
     #[arg(long)]
     pub torn_reads: bool,
-    /// Acknowledge some writes without running them, to show that the checks report it
-    #[arg(long)]
-    pub lose_writes: bool,
+    /// Break a promise on purpose, to show that the checks report it
+    #[arg(long, value_name = "BUG", ignore_case = true)]
+    pub seeded_bug: Option<SeededBug>,
 }
 
 impl Settings {
@@ -102,7 +103,7 @@ impl Settings {
             total_rate,
             own_rate: total_rate / self.compute_servers as f64,
             max_node_entries: self.max_node_entries,
-            loses_writes: self.lose_writes,
+            seeded_bug: self.seeded_bug,
         }
     }
 }

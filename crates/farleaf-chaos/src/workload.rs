@@ -5,16 +5,24 @@
 //! choose a time at most [`ACTIVE_PERIOD`] in the past and stay within its generation. Once no
 //! operation can reach a generation any more, its history is complete and can be checked and
 //! dropped, which bounds the memory of a run.
+//!
+//! Counters and accounts have depots of their own. A transfer stays within its generation, so the sum of the
+//! accounts of each generation is always 0.
 
 use std::ops::Bound;
 use std::time::Duration;
 
-use farleaf::{Bytes, Condition, KeyRange, MAX_VALUE_BYTES, Request, Write, keys};
+use farleaf::{Bytes, Condition, KeyRange, MAX_VALUE_BYTES, Request, Write, WriteBatch, keys};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 /// Depot `d` receives a share of the operations that is proportional to `1 / (d + 1)`.
 pub(crate) const DEPOT_COUNT: u16 = 12;
+/// The depots of the accounts that only fall and of those that only rise, so no balance recurs.
+pub(crate) const ACCOUNT_DEPOTS: [u16; 2] = [DEPOT_COUNT, DEPOT_COUNT + 1];
+const COUNTER_DEPOT: u16 = DEPOT_COUNT + 2;
+/// No operation uses this depot or a higher one.
+pub(crate) const FIRST_UNUSED_DEPOT: u16 = DEPOT_COUNT + 3;
 /// The span of time that the keys of one generation stand for.
 pub(crate) const GENERATION_PERIOD: Duration = Duration::from_secs(1);
 /// How long a key is in use. It exceeds the length of a fault, so that what was written before a
@@ -22,10 +30,29 @@ pub(crate) const GENERATION_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) const ACTIVE_PERIOD: Duration = Duration::from_secs(8);
 
 const TAIL_INSERT_RATIO: f64 = 0.3;
+/// The share of the increments, and that of the transfers.
+const COUNTER_RATIO: f64 = 0.01;
+/// The mean number of the changes of a counter or an account.
+const CHANGES_PER_COUNTER: f64 = 2.0;
+/// It is set in the value of the second key of a batch, and in no other.
+const SECOND_VALUE_BIT: u64 = 1 << 39;
 const MIN_AGE: Duration = Duration::from_micros(200);
 const MAX_PAGE_ENTRIES: u32 = 50;
 const MAX_DELETED_SLOTS: f64 = 1000.0;
 const MAX_INLINE_VALUE_BYTES: usize = 1024;
+
+/// A deliberate error of the test itself, which shows that the checks report it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum SeededBug {
+    /// Acknowledge some writes without running them
+    LoseWrites,
+    /// Apply each increment twice
+    RepeatIncrements,
+    /// Apply only one half of each transfer
+    SplitBatches,
+    /// Read the current entries instead of those of a snapshot
+    IgnoreSnapshots,
+}
 
 /// A value, which is a function of this number. No two writes of a run have the same one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -89,13 +116,35 @@ pub(crate) enum Class {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Action {
     Get,
-    Scan { reverse: bool, limit: u32 },
-    TailInsert { value: Value, overwrites: bool },
+    Scan {
+        reverse: bool,
+        limit: u32,
+    },
+    TailInsert {
+        value: Value,
+        overwrites: bool,
+    },
     Put(Value),
     Update(Value),
-    CompareAndSwap { expected: Value, new: Value },
+    CompareAndSwap {
+        expected: Value,
+        new: Value,
+    },
     Delete,
-    DeleteRange { slot_count: u64 },
+    DeleteRange {
+        slot_count: u64,
+    },
+    /// A batch that stores the key, and inserts or stores a key of the same generation in another depot.
+    PutPair {
+        value: Value,
+        second: (u16, u64),
+        is_conditional: bool,
+    },
+    Increment,
+    /// A batch that moves 1 from the account at the key to that in `target_slot` of the other depot.
+    Transfer {
+        target_slot: u64,
+    },
 }
 
 /// The compact form of a request.
@@ -115,15 +164,33 @@ impl Operation {
         }
     }
 
-    /// Returns an unconditional store of `value` to a key that this operation writes.
+    /// Returns an unconditional store of `value` to a key that this operation writes, or another change of a counter.
     pub(crate) fn to_overwrite(self, value: Value) -> Self {
+        if self.key.depot >= DEPOT_COUNT {
+            return self;
+        }
         // The key of a range delete is the exclusive end of its range.
         let slot = self.key.slot.saturating_sub((self.get_class() == Class::RangeDelete).into());
         Self { key: Key { slot, ..self.key }, action: Action::Put(value) }
     }
 
+    /// Returns the request that a compute server with `bug` submits.
+    pub(crate) fn to_faulty_request(self, bug: Option<SeededBug>) -> Request {
+        let mut batch = WriteBatch::new();
+        match (self.action, bug) {
+            (Action::Increment, Some(SeededBug::RepeatIncrements)) => {
+                Request::Write(Write::for_increment(self.key.encode(), 2))
+            }
+            (Action::Transfer { .. }, Some(SeededBug::SplitBatches)) => {
+                batch.increment(self.key.encode(), -1).increment(self.key.encode(), 0);
+                Request::Batch(batch)
+            }
+            _ => self.to_request(),
+        }
+    }
+
     pub(crate) fn to_request(self) -> Request {
-        let key = self.key.encode();
+        let (key, mut batch) = (self.key.encode(), WriteBatch::new());
         let create_write = |value: Option<Value>, condition, return_previous| {
             let value = value.map(Value::to_bytes);
             Request::Write(Write { key: key.clone(), value, condition, return_previous })
@@ -150,6 +217,22 @@ impl Operation {
                 let (start, end) = (Bound::Included(start.encode()), Bound::Excluded(key));
                 Request::DeleteRange(KeyRange { start, end })
             }
+            Action::PutPair { value, second: (depot, slot), is_conditional } => {
+                let second_key = Key { depot, slot, ..self.key }.encode();
+                let second_value = Value(value.0 ^ SECOND_VALUE_BIT).to_bytes();
+                batch.get(&key).put(&key, value.to_bytes());
+                match is_conditional {
+                    true => batch.insert(second_key, second_value),
+                    false => batch.put(second_key, second_value),
+                };
+                Request::Batch(batch)
+            }
+            Action::Increment => Request::Write(Write::for_increment(key, 1)),
+            Action::Transfer { target_slot } => {
+                let target = Key { depot: ACCOUNT_DEPOTS[1], slot: target_slot, ..self.key };
+                batch.increment(key, -1).increment(target.encode(), 1);
+                Request::Batch(batch)
+            }
         }
     }
 }
@@ -159,6 +242,8 @@ pub(crate) struct Generator {
     random: Rng,
     /// The tail inserts per second of each depot, over all compute servers.
     slot_rates: Vec<f64>,
+    /// The new counters per second.
+    counter_rate: f64,
     next_value: Value,
     /// A recent lookup result, so that most compare-and-swap operations can succeed.
     observation: Option<(Key, Value)>,
@@ -173,6 +258,7 @@ impl Generator {
         Self {
             random: Rng::with_seed(seed ^ next_value.0),
             slot_rates: weights.map(|weight| weight * scale).collect(),
+            counter_rate: total_rate * COUNTER_RATIO / CHANGES_PER_COUNTER,
             next_value,
             observation: None,
         }
@@ -186,7 +272,10 @@ impl Generator {
     pub(crate) fn draw_operation(&mut self, now: Duration) -> Operation {
         self.next_value.0 += 1;
         let value = self.next_value;
-        if self.random.f64() < TAIL_INSERT_RATIO {
+        let draw = self.random.f64();
+        if draw >= 1.0 - 2.0 * COUNTER_RATIO {
+            return self.draw_counter_operation(now);
+        } else if draw < TAIL_INSERT_RATIO {
             let action = Action::TailInsert { value, overwrites: self.random.bool() };
             return Operation { key: self.draw_key(now), action };
         }
@@ -201,7 +290,11 @@ impl Generator {
                 let limit = self.random.u32(1..=MAX_PAGE_ENTRIES);
                 Action::Scan { reverse: self.random.bool(), limit }
             }
-            5000..5600 => Action::Put(value),
+            5000..5400 => Action::Put(value),
+            5400..5600 => {
+                let Key { depot, slot, .. } = self.draw_key(now.saturating_sub(age));
+                Action::PutPair { value, second: (depot, slot), is_conditional: self.random.bool() }
+            }
             5600..6000 => Action::Update(value),
             6000..6500 => {
                 let oldest_generation = get_generation(now.saturating_sub(ACTIVE_PERIOD));
@@ -218,6 +311,18 @@ impl Generator {
             }
         };
         Operation { key, action }
+    }
+
+    /// Draws an increment or a transfer of the newest counters.
+    fn draw_counter_operation(&mut self, now: Duration) -> Operation {
+        let slot = (now.as_secs_f64() * self.counter_rate) as u64;
+        let (depot, action) = match self.random.bool() {
+            true => (COUNTER_DEPOT, Action::Increment),
+            false => {
+                (ACCOUNT_DEPOTS[0], Action::Transfer { target_slot: slot + self.random.u64(..4) })
+            }
+        };
+        Operation { key: Key { depot, generation: get_generation(now), slot }, action }
     }
 
     /// Draws a depot, and returns its newest key at `time`.

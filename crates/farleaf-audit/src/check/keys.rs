@@ -149,7 +149,8 @@ fn project_history(history: &History) -> BTreeMap<Key, Vec<Step>> {
                 Request::Scan { .. }
                 | Request::Transfer { .. }
                 | Request::Count
-                | Request::ReadLedger,
+                | Request::ReadLedger
+                | Request::ReadSnapshot,
                 _,
             ) => {}
             (Request::DeleteRange(range), _) => {

@@ -35,7 +35,9 @@ pub fn check_ledger(history: &History, report: &mut Report) {
                 accounts[source].permits_count(-debit, operation)
                     && accounts[target].permits_count(credit, operation)
             }
-            (Request::ReadLedger, [balances @ .., count]) if balances.len() == accounts.len() => {
+            (Request::ReadLedger | Request::ReadSnapshot, [balances @ .., count])
+                if balances.len() == accounts.len() =>
+            {
                 if balances.iter().sum::<i64>() != 0 {
                     report.add_violation(Promise::Atomicity, operation.to_string());
                 }

@@ -38,7 +38,7 @@ pub enum Promise {
     PipelineOrder,
     /// Overlapping range deletes together count each deleted key once.
     DeletedCount,
-    /// The accounts that one transaction reads have the sum 0, so it sees all or none of each transfer.
+    /// The accounts that one transaction or snapshot reads have the sum 0, so it sees all or none of each transfer.
     Atomicity,
     /// An increment or a transfer counts once if it is acknowledged, and otherwise at most once.
     ExactCount,
@@ -147,6 +147,7 @@ fn check_reply(operation: &Operation, report: &mut Report) {
         (Request::Transfer { .. }, _) => "acknowledged transfers",
         (Request::Count, _) => "acknowledged increments",
         (Request::ReadLedger, _) => "acknowledged reads of all accounts",
+        (Request::ReadSnapshot, _) => "snapshots of all accounts",
     };
     report.add_count(name, 1);
     let violated = match (&operation.request, &operation.outcome) {

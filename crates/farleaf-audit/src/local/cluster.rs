@@ -161,7 +161,7 @@ impl Cluster {
         &self,
         namespace: Namespace,
         clock: Clock,
-    ) -> Result<JoinHandle<Result<Operation>>> {
+    ) -> Result<JoinHandle<Result<[Operation; 2]>>> {
         let path = self.dump_path.clone();
         let command = self.make_command(&["dump", "--overwrite", &path.to_string_lossy()])?;
         Ok(thread::spawn(move || record_dump(command, &path, namespace, clock)))

@@ -209,7 +209,7 @@ impl Injector<'_> {
                 self.end_fault(fault)?;
             }
             if let Some(dump) = dump {
-                self.dumps.push(dump.join().unwrap()?);
+                self.dumps.extend(dump.join().unwrap()?);
             }
         }
     }

@@ -58,7 +58,7 @@ pub fn check_double_loss(
         }
     }
     cluster.run_command(&["recover", "--accept-loss"])?;
-    let dump = cluster.start_dump(history.namespace, clock)?.join().unwrap()?;
+    let [_, dump] = cluster.start_dump(history.namespace, clock)?.join().unwrap()?;
     let expected = entries.iter().copied().filter(|entry| !is_lost(entry.0)).collect();
     if dump.outcome != Outcome::Entries(expected) {
         report.add_violation(Promise::ReportedLoss, format!("{dump} after the loss was accepted"));

@@ -95,7 +95,7 @@ pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report
 /// Appends a dump to `history`, as a scan of all keys.
 fn append_dump(history: &mut History, cluster: &Cluster) -> Result<()> {
     let dump = cluster.start_dump(history.namespace, Clock::start_at(history.get_end_ns() + 1))?;
-    history.operations.push(dump.join().unwrap()?);
+    history.operations.extend(dump.join().unwrap()?);
     Ok(())
 }
 

@@ -22,7 +22,10 @@ fn run_chaos(arguments: &[&str], expected_code: i32) -> (Value, String) {
 fn a_short_run_breaks_no_promise() {
     let (report, timeline) = run_chaos(&["--duration=15s", "--faults=combined"], 0);
     assert!(report["violations"] == 0 && report["max_write_stall_ms"].is_number(), "{report}");
-    assert!(report["operations"] != 0 && report["faults"] != 0, "{report}");
+    assert!(
+        report["operations"] != 0 && report["faults"] != 0 && report["snapshots"] != 0,
+        "{report}"
+    );
     assert_eq!(report["fault_kinds"]["combined"]["faults"], report["faults"]);
     assert!(timeline.contains("<svg") && timeline.contains("combined"));
 }
@@ -68,8 +71,18 @@ fn the_loss_of_a_zone_breaks_no_promise() {
 }
 
 #[test]
-fn lost_writes_are_reported() {
-    let (report, _) = run_chaos(&["--duration=5s", "--fault-gap=1min", "--lose-writes"], 1);
-    let details = report["violation_details"][0].as_str().unwrap();
-    assert!(details.starts_with("not linearizable"), "{details}");
+fn each_seeded_bug_is_reported() {
+    for (bug, expected) in [
+        ("lose-writes", "not linearizable"),
+        ("repeat-increments", "torn or invented value"),
+        ("split-batches", "the accounts of a snapshot have the sum"),
+        ("ignore-snapshots", "not linearizable"),
+    ] {
+        let (report, _) = run_chaos(&["--duration=5s", "--fault-gap=1min", "--seeded-bug", bug], 1);
+        let details = report["violation_details"].as_array().unwrap();
+        assert!(
+            details.iter().any(|it| it.as_str().unwrap().starts_with(expected)),
+            "{bug}: {report}"
+        );
+    }
 }
