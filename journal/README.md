@@ -53,6 +53,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Mutants of the safety rules](mutants.md)
 - [Leaves at computed addresses](newest-keys.md)
 - [Nodes of self-validating blocks](node-format.md)
+- [Overlapping the commits of a tail](overlapping-commits.md)
 - [Holding the queueing delay in an overload](overload-control.md)
 - [Overload: slices of reads and commits](overload.md)
 - [A pace for each link, and a holder that skips it](pace.md)

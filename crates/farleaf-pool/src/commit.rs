@@ -16,6 +16,8 @@ use crate::session::{Patch, Session};
 #[must_use]
 pub struct PendingCommit {
     node: NodeId,
+    /// Its number in the commit log of the session.
+    sequence: u32,
     /// The last write to each secondary replica.
     replications: [Ticket; 1],
     prerequisite: Option<Ticket>,
@@ -33,7 +35,8 @@ impl Session {
     ) -> PendingCommit {
         let node = lock.get_node();
         debug_assert!(self.is_writable(node), "{node:?} is committed with a single copy");
-        PendingCommit { node, replications: [self.replicate(lock, patches)], prerequisite }
+        let (sequence, replication) = self.replicate(lock, patches);
+        PendingCommit { node, sequence, replications: [replication], prerequisite }
     }
 }
 
@@ -56,7 +59,8 @@ impl PendingCommit {
     }
 
     /// Posts the same `patches` to the primary, and returns the write that makes them visible. The caller
-    /// may drop `lock` or start its next commit at once, since those follow on the same connections.
+    /// may drop `lock` at once, since the unlock follows on the same connection. The commits of one node must be
+    /// published in the order in which they were started.
     #[inline]
     pub fn publish<'a>(
         self,
@@ -66,6 +70,6 @@ impl PendingCommit {
     ) -> Ticket {
         assert_eq!(lock.get_node(), self.node, "a commit is published under its own lock");
         assert!(self.find_awaited_write().is_none(), "{:?} is not replicated", self.node);
-        session.publish(lock, patches)
+        session.publish(lock, self.sequence, patches)
     }
 }

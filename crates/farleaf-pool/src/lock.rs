@@ -16,24 +16,16 @@ use crate::session::{Patch, Session, wait_for_reply};
 /// A task must not be cancelled between the halves of a commit while its session lives.
 pub struct Lock {
     node: NodeId,
-    is_cached: bool,
+    is_cached: Cell<bool>,
     record: ListedRecord,
     /// Whether the clean word of its group has been zeroed. It gets no mark while the lock exists.
     pub(crate) has_written: Cell<bool>,
-    /// The sequence number of its latest commit in the log of the session.
-    pub(crate) commit_sequence: Cell<u32>,
 }
 
 impl Lock {
     #[inline]
     fn new(node: NodeId, record: ListedRecord) -> Self {
-        Self {
-            node,
-            is_cached: false,
-            record,
-            has_written: Cell::new(false),
-            commit_sequence: Cell::new(0),
-        }
+        Self { node, is_cached: Cell::new(false), record, has_written: Cell::new(false) }
     }
 
     /// Returns the locked node.
@@ -43,8 +35,8 @@ impl Lock {
 
     /// Tells other workers that this one keeps the lock, so that they need not wait for it.
     #[inline]
-    pub fn mark_cached(&mut self) {
-        if !std::mem::replace(&mut self.is_cached, true) {
+    pub fn mark_cached(&self) {
+        if !self.is_cached.replace(true) {
             let (_purpose, session) = (Purpose::Lock.enter(), &self.record.session);
             session.swap_lock_word(self.node, session.lease.id.0, session.lease.id.0 | CACHED_BIT);
         }
@@ -55,7 +47,7 @@ impl Drop for Lock {
     fn drop(&mut self) {
         let _purpose = Purpose::Lock.enter();
         let session = &self.record.session;
-        let word = session.lease.id.0 | (u64::from(self.is_cached) * CACHED_BIT);
+        let word = session.lease.id.0 | (u64::from(self.is_cached.get()) * CACHED_BIT);
         session.swap_lock_word(self.node, word, 0);
     }
 }

@@ -41,6 +41,7 @@ mod mailbox_rings;
 mod mailbox_streams;
 mod moving_tail;
 mod noisy_hosts;
+mod overlapping_commits;
 mod overload;
 mod parcel_costs;
 mod polling;

@@ -62,14 +62,14 @@ impl Difference {
         self.written.iter().any(|range| range.contains(&(offset as u16)))
     }
 
-    /// Lists the writes in the order in which they must be posted. There is at least one.
-    pub(crate) fn list_patches<'a>(&'a self, new: &'a Image) -> impl Iterator<Item = Patch<'a>> {
+    /// Lists the writes of the image `new` in the order in which they must be posted. There is at least one.
+    pub(crate) fn list_patches<'a>(&'a self, new: &'a [u8]) -> impl Iterator<Item = Patch<'a>> {
         let retire = |(offset, bytes): &'a (u16, [u8; CHECKSUM_BYTES])| {
             let offset = usize::from(*offset);
             Patch { offset, bytes, is_primary_only: self.is_written(offset) }
         };
         let write = |range: &Range<u16>| {
-            Patch::new(range.start.into(), &new.bytes[range.start.into()..range.end.into()])
+            Patch::new(range.start.into(), &new[range.start.into()..range.end.into()])
         };
         // A backup that takes over gets a new forecast from the next holder.
         let forecast = self.forecast.iter().map(|bytes| Patch {

@@ -289,7 +289,7 @@ fn at_most_one_valid_block_covers_a_key_during_a_commit() {
         };
         apply_patches(
             &mut store_image(&old_image),
-            difference.list_patches(&new_image),
+            difference.list_patches(&new_image.bytes),
             [&old, &new],
             &mut random,
         );
@@ -371,7 +371,7 @@ fn encode_image(node: &Node) -> Image {
 fn list_states(memory: &[u8], new: &Image) -> Vec<Vec<u8>> {
     let (_, old) = Image::decode_locked(&KEY, POINTER, memory).unwrap();
     let mut states = vec![memory.to_vec()];
-    for patch in old.compute_difference(&KEY, POINTER, new).unwrap().list_patches(new) {
+    for patch in old.compute_difference(&KEY, POINTER, new).unwrap().list_patches(&new.bytes) {
         let mut state = states[states.len() - 1].clone();
         state[patch.offset..][..patch.bytes.len()].copy_from_slice(patch.bytes);
         states.push(state);
@@ -485,7 +485,7 @@ fn edits_of_a_growing_run_keep_the_image_whole() {
             if let Some(difference) = difference {
                 apply_patches(
                     &mut memory,
-                    difference.list_patches(&image),
+                    difference.list_patches(&image.bytes),
                     [&old, &leaf],
                     &mut random,
                 );
@@ -523,7 +523,7 @@ fn late_inserts_shift_entries_to_neighbor_blocks() {
                 continue;
             };
             assert_eq!(image.decode_entries(), leaf.entries);
-            let patches = || difference.list_patches(&image);
+            let patches = || difference.list_patches(&image.bytes);
             shift_count += usize::from(patches().any(|patch| patch.is_primary_only));
             apply_patches(&mut memory, patches(), [&old, &leaf], &mut random);
         }

@@ -116,7 +116,7 @@ impl Guard {
     }
 
     #[inline]
-    pub(crate) fn get_lock(&self) -> &Lock {
+    pub(crate) fn get_lock(&self) -> &Rc<Lock> {
         &self.get_locked().lock
     }
 

@@ -7,6 +7,7 @@
 //! is locked, and that an allocation table may be locked last. Locks of leaves need a permit, so they
 //! cannot fill the lock lists, and no task waits for a permit while it has the latch of an inner node.
 
+mod commit_order;
 mod guard;
 mod hot_range;
 mod retention;
@@ -26,6 +27,7 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Inbox, LockAttempt, wait_for_reply};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::commit_order::CommitStep;
 pub(crate) use self::guard::{Guard, LocalLatch, Pin};
 pub(crate) use self::hot_range::HotRange;
 pub(crate) use self::state::{LockedNode, NodeLockState};
@@ -185,10 +187,12 @@ impl LockTable {
         Some(LocalLatch { table: self.clone(), state, locked: None, permit: None })
     }
 
-    /// Returns the guard of a held leaf that no task uses or waits for. Its entries may not be decoded.
+    /// Returns the guard of a held leaf that no task uses or waits for. Its entries may not be decoded, and unlike
+    /// any other guard it may have unpublished commits.
     #[inline]
     pub(crate) fn try_take_leaf(self: &Rc<Self>, state: &Rc<NodeLockState>) -> Option<Guard> {
-        let is_free = state.next_ticket.get() == state.serving_ticket.get();
+        let is_free = state.next_ticket.get() == state.serving_ticket.get()
+            && (state.commits.count_unpublished() == 0 || !state.is_release_requested.get());
         let locked = (is_free && state.is_held_leaf()).then(|| state.parked.take())??;
         state.next_ticket.update(|ticket| ticket.wrapping_add(1));
         farleaf_fabric::prefetch(&*locked);
@@ -246,6 +250,7 @@ impl LockTable {
     ) -> LocalLatch {
         let ticket = state.next_ticket.replace(state.next_ticket.get().wrapping_add(1));
         state.latch_released.wait_until(|| state.serving_ticket.get() == ticket).await;
+        state.commits.wait_until_published().await;
         let mut locked = state.parked.take();
         locked.iter_mut().for_each(|locked| locked.decode_entries());
         LocalLatch { table: self.clone(), locked, state, permit }

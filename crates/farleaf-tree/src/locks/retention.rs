@@ -54,7 +54,7 @@ impl LockTable {
     pub(crate) fn release_if_unused(&self, state: &Rc<NodeLockState>) {
         let now = self.fabric.get_time();
         let is_in_use = state.next_ticket.get() != state.serving_ticket.get();
-        if state.is_pinned() {
+        if state.is_pinned() || state.commits.count_unpublished() > 0 {
             return;
         }
         if (state.is_release_requested.get() || self.has_proxy())

@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `acquire` | Locking a node by level and key |
-//! | `commit` | Writing a node to its replicas |
+//! | `commit`, `publication` | Encoding a changed node, and writing it to its replicas |
 //! | `split`, `overflow` | The new nodes of a commit |
 //! | `refusal` | The wait of a request for the nodes that other workers have claimed |
 //! | `forecaster`, `tail_plan` | The cuts and the nodes of the next leaves of a tail |
@@ -21,6 +21,7 @@ mod forecaster;
 mod hints;
 mod merge;
 mod overflow;
+mod publication;
 mod refusal;
 mod split;
 mod tail_plan;
@@ -31,11 +32,12 @@ use std::rc::Rc;
 use farleaf_pool::Allocator;
 
 pub(crate) use self::acquire::BlockedNode;
-pub(crate) use self::commit::{Change, PostedCommit};
+pub(crate) use self::commit::Change;
 use self::downlink::DownlinkQueue;
 use self::hints::HintUpdates;
 pub(crate) use self::merge::{MAX_MARKED_RUN, Separator, list_marked_children};
 pub(crate) use self::overflow::{OverflowChanges, OverflowStore};
+pub(crate) use self::publication::{EncodedCommit, PostedCommit};
 use self::split::Splitter;
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};

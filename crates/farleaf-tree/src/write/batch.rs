@@ -14,9 +14,9 @@ use crate::delegation::{ParkedWrites, Responder};
 use crate::entries::Edit;
 use crate::format::image::Difference;
 use crate::format::split::SplitHint;
-use crate::locks::{Guard, HotRange};
+use crate::locks::{Guard, HotRange, NodeLockState};
 use crate::operation::Operation;
-use crate::structure::{Change, PostedCommit, Structure};
+use crate::structure::{Change, EncodedCommit, PostedCommit, Structure};
 
 /// Operations that have been evaluated, and their results.
 #[must_use]
@@ -123,17 +123,18 @@ impl BatchCommitter {
     ) -> Result<(Batch, PostedCommit), BatchError> {
         let transfers = self.transfer_large_values(guard, &operations).await;
         let (batch, staging) = self.stage_batch(guard, operations, transfers);
-        self.post_batch(guard, batch, staging, taken_at).await
+        let encoded = self.encode_batch(guard, batch, staging, taken_at).await?;
+        Ok(self.post_batch(guard.get_state(), encoded).await)
     }
 
-    /// As [`BatchCommitter::post_operations`], for a batch that has been staged.
-    pub(super) async fn post_batch(
+    /// Encodes the commit of a staged `batch`, unless it needs none. [`BatchCommitter::post_batch`] must follow.
+    pub(super) async fn encode_batch(
         &self,
         guard: &mut Guard,
         mut batch: Batch,
         staging: Staging,
         taken_at: Timestamp,
-    ) -> Result<(Batch, PostedCommit), BatchError> {
+    ) -> Result<(Batch, Option<EncodedCommit>), BatchError> {
         let prerequisite =
             self.get_prerequisite(guard, &batch, !matches!(staging, Staging::Unchanged));
         // No operation was stale at `taken_at`, so only a wait needs this check.
@@ -142,12 +143,10 @@ impl BatchCommitter {
                 && self.responder.has_expired_operation(&batch.operations)
         };
         let commit = match staging {
-            Staging::Unchanged if batch.operations.is_empty() => Ok(Some(PostedCommit::default())),
-            Staging::Unchanged => {
-                Ok(Some(self.structure.post_edit(guard, None, prerequisite).await))
-            }
+            Staging::Unchanged if batch.operations.is_empty() => return Ok((batch, None)),
+            Staging::Unchanged => Ok(Some(EncodedCommit::new(guard, None, prerequisite))),
             Staging::Blocks(difference) => {
-                Ok(Some(self.structure.post_edit(guard, Some(difference), prerequisite).await))
+                Ok(Some(EncodedCommit::new(guard, Some(difference), prerequisite)))
             }
             Staging::Entries(hint, LeafChanges { has_grown, has_overwrite, overflow, .. }) => {
                 let priority = if has_grown { Priority::Growth } else { Priority::Structure };
@@ -159,7 +158,7 @@ impl BatchCommitter {
                     prerequisite,
                     should_cancel,
                 };
-                self.structure.post_commit(guard, change).await
+                self.structure.encode_commit(guard, change).await
             }
         };
         let Ok(Some(commit)) = commit else {
@@ -169,20 +168,30 @@ impl BatchCommitter {
                 Err(NoWritableNode) => BatchError::NoWritableNode(batch.operations),
             });
         };
+        Ok((batch, Some(commit)))
+    }
+
+    /// Writes the `commit` of `batch` to the leaf of `state`. [`BatchCommitter::finish_batch`] must follow.
+    pub(super) async fn post_batch(
+        &self,
+        state: &NodeLockState,
+        (mut batch, commit): (Batch, Option<EncodedCommit>),
+    ) -> (Batch, PostedCommit) {
+        let Some(mut commit) = commit else { return (batch, PostedCommit::default()) };
+        let posted = self.structure.write_commit(&mut commit).await;
         self.record_publication(
-            guard,
+            state,
             &mut batch,
-            commit.publication.is_some(),
-            commit.frame_count,
+            posted.publication.is_some(),
+            posted.frame_count,
         );
-        Ok((batch, commit))
+        (batch, posted)
     }
 
     /// Returns whether the answers follow a commit of the leaf on its connection.
     #[inline]
-    fn is_at_home(&self, guard: &Guard) -> bool {
-        self.session.get_primary_index(guard.get_state().pointer.node)
-            == self.session.directory.get_own_home()
+    fn is_at_home(&self, state: &NodeLockState) -> bool {
+        self.session.get_primary_index(state.pointer.node) == self.session.directory.get_own_home()
     }
 
     /// Returns the write that the commit of `batch` must wait for, unless it follows that on its connection.
@@ -193,7 +202,7 @@ impl BatchCommitter {
         batch: &Batch,
         has_edits: bool,
     ) -> Option<Ticket> {
-        let is_ordered = has_edits && self.is_at_home(guard);
+        let is_ordered = has_edits && self.is_at_home(guard.get_state());
         (batch.remote_count > 0 && !is_ordered).then(|| self.get_offset_write()).flatten()
     }
 
@@ -202,13 +211,13 @@ impl BatchCommitter {
     #[inline]
     pub(super) fn record_publication(
         &self,
-        guard: &Guard,
+        state: &NodeLockState,
         batch: &mut Batch,
         is_in_flight: bool,
         frame_count: u32,
     ) {
         let is_answered_now = is_in_flight
-            && (self.is_at_home(guard)
+            && (self.is_at_home(state)
                 || self.fabric.has_bug(SeededBug("answer-before-publication")));
         let frame_count = u64::from(frame_count) + u64::from(!is_answered_now);
         self.update_statistics(|it| it.delegated_frames += frame_count * batch.remote_count as u64);

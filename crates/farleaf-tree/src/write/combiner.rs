@@ -12,6 +12,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use farleaf_fabric::{Purpose, Semaphore, Timestamp, prefetch};
+use futures::future::join;
 use smallvec::SmallVec;
 
 use super::batch::{Batch, BatchCommitter, BatchError, Staging};
@@ -34,6 +35,8 @@ pub(super) struct Turn {
     taken_at: Timestamp,
     /// The cycle in which it has taken all that was due, if it has.
     cycle: Option<u64>,
+    /// The next turn may begin while the commit of this one is being written.
+    may_overlap: bool,
 }
 
 pub(super) struct Combiner {
@@ -212,21 +215,38 @@ impl Combiner {
                 combiner.finish_commit(guard, posted, turn).await;
             });
         }
+        let is_published = guard.get_state().commits.count_unpublished() == 0;
         match self.committer.stage_batch(&mut guard, operations, None) {
-            (batch, Staging::Blocks(difference)) => {
+            (batch, Staging::Blocks(difference)) if is_published => {
                 self.pipeline.start_commit(&self.committer, guard, difference, batch, turn)
             }
-            (batch, staging) => {
-                let combiner = self.clone();
-                self.spawn_task(async move {
-                    let posted = combiner
-                        .committer
-                        .post_batch(&mut guard, batch, staging, turn.taken_at)
-                        .await;
-                    combiner.finish_commit(guard, posted, turn).await;
-                });
-            }
+            staged => self.spawn_task(self.clone().commit_batch(guard, staged, turn)),
         }
+    }
+
+    /// Commits a staged `batch`. The turn of a tail ends before the writes, so that its next commit overlaps them.
+    async fn commit_batch(
+        self: Rc<Self>,
+        mut guard: Guard,
+        (batch, staging): (Batch, Staging),
+        turn: Turn,
+    ) {
+        let (committer, state) = (&self.committer, guard.get_state().clone());
+        let posted = match committer.encode_batch(&mut guard, batch, staging, turn.taken_at).await {
+            Ok((batch, Some(commit))) if turn.may_overlap && commit.may_overlap() => {
+                let end_turn = async {
+                    state.commits.wait_for_room().await;
+                    drop(guard);
+                    self.end_turn(state.clone(), Some(turn));
+                };
+                let write = committer.post_batch(&state, (batch, Some(commit)));
+                let (posted, ()) = join(write, end_turn).await;
+                return committer.finish_batch(posted).await;
+            }
+            Ok(encoded) => Ok(committer.post_batch(&state, encoded).await),
+            Err(error) => Err(error),
+        };
+        self.finish_commit(guard, posted, turn).await;
     }
 
     /// Removes as many of the queued operations as one commit takes, sorted by key.
@@ -244,10 +264,12 @@ impl Combiner {
             let mut later = watermark.take_later_operations(layers, state, operations);
             let admitted_count = self.count_admitted(operations);
             let cycle = (admitted_count == operations.len()).then(|| self.cycle_count.get());
+            let may_overlap = cycle.is_none() || later.is_empty() || !watermark.is_active();
             if cycle.is_none() {
                 later.splice(..0, operations.drain(admitted_count..));
             }
-            (std::mem::replace(operations, later), Turn { taken_at: self.fabric.get_time(), cycle })
+            let turn = Turn { taken_at: self.fabric.get_time(), cycle, may_overlap };
+            (std::mem::replace(operations, later), turn)
         })
     }
 

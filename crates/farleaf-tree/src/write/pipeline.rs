@@ -42,7 +42,8 @@ impl CommitPipeline {
         Self((0..member_count).map(|_| MemberQueues::default()).collect())
     }
 
-    /// Starts the commit of `batch`, which has changed the image of `guard` by `difference`.
+    /// Starts the commit of `batch`, which has changed the image of `guard` by `difference`. The earlier commits of
+    /// its leaf have been published.
     #[inline]
     pub(super) fn start_commit(
         &self,
@@ -53,8 +54,9 @@ impl CommitPipeline {
         turn: Turn,
     ) {
         let prerequisite = committer.get_prerequisite(&guard, &batch, true);
+        let target = committer.structure.get_commit_target(&guard);
         let commit =
-            committer.structure.replicate_difference(&guard, &mut difference, prerequisite);
+            committer.structure.replicate_difference(target, &mut difference, prerequisite);
         let backup = committer.session.get_backup_index(guard.get_state().pointer.node);
         let replicating = Replicating { guard, difference, commit, batch, turn };
         self.0[backup].replicating.borrow_mut().push_back(replicating);
@@ -75,10 +77,11 @@ impl CommitPipeline {
                     later.guard.prefetch_node();
                 }
                 let Replicating { guard, difference, commit, mut batch, turn } = next;
+                let target = committer.structure.get_commit_target(&guard);
                 let publication =
-                    committer.structure.publish_difference(&guard, &difference, commit);
-                committer.record_publication(&guard, &mut batch, true, FRAME_COUNT);
+                    committer.structure.publish_difference(target, &difference, commit);
                 let state = guard.get_state().clone();
+                committer.record_publication(&state, &mut batch, true, FRAME_COUNT);
                 drop(guard);
                 if !batch.is_answered() {
                     let primary = committer.session.get_primary_index(state.pointer.node);

@@ -150,6 +150,12 @@ impl Watermark {
         passed_count.and_then(|count| ends.into_iter().nth_back(count)).unwrap_or(operations.len())
     }
 
+    /// Returns whether the queue merges backlogs. Its next commit then waits for writes that follow the answers.
+    #[inline]
+    pub(super) fn is_active(&self) -> bool {
+        self.local_room.is_some()
+    }
+
     /// Returns whether the queue takes a further write of this worker, and counts it if so. Without that window
     /// the worker would be ahead of all senders. `is_oldest` is `false` if earlier writes have been withheld.
     #[inline]
