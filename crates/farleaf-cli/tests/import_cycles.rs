@@ -17,10 +17,6 @@ const KNOWN_CYCLIC_MODULES: &[(&str, &str)] = &[
         "farleaf-pool",
         "backup_reads commit_marks directory lock lock_list mailbox session table_update",
     ),
-    (
-        "farleaf-resp",
-        "connection event_loop http introspection pipeline reservation scheduler server session",
-    ),
     ("farleaf-socket", "acceptor socket"),
     ("farleaf-tree", "context entries key link_queues request"),
 ];

@@ -1,5 +1,8 @@
 //! One client connection: when to receive, when to send, and when to close.
 
+mod closing;
+mod turn;
+
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -7,34 +10,17 @@ use farleaf::Cause;
 use farleaf_socket::Socket;
 use mio::event::Event;
 
-use crate::admission::{Grant, LANES, Lane};
-use crate::deadline::CommandTimer;
-use crate::liveness::Liveness;
-use crate::pipeline::{Pipeline, Room, StopReason, Turn};
-use crate::reservation::MAX_LOOKUP_BYTES;
-use crate::server::Shared;
+use self::closing::Closing;
+use crate::admission::{Account, Lane};
+use crate::pipeline::Pipeline;
+use crate::shared::Shared;
+use crate::timeouts::{CommandTimer, Liveness};
 
-/// Input for a closed socket resets it, which can destroy the last replies. So a closing connection
-/// discards input until this long after the client has acknowledged them.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A client that closes only its sending side does so right behind its last command. One that closes
 /// this much later has given up on its replies.
 const MIN_ABANDONMENT_DELAY: Duration = Duration::from_millis(30);
 /// So may any client that has closed during a pause of the thread of this length.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(500);
-/// Replies are encoded and sent in pieces of about this size, which stay in the processor's cache.
-const SEND_CHUNK_BYTES: usize = 256 << 10;
-/// The input buffer of a connection that fills a smaller one. A turn can then start a whole window of
-/// commands, which the worker batches.
-const STREAMING_INPUT_BYTES: usize = 256 << 10;
-/// One turn receives at most this much input that it cannot start yet.
-const MAX_AHEAD_BYTES_PER_TURN: usize = 1 << 20;
-/// The least room of an admitted connection that has nothing in progress. It covers any one entry.
-const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
-/// The same if it is not admitted, for commands that start no operation.
-const MIN_LOCAL_BYTES: usize = 8 << 10;
-/// With the exemption, the room is this fraction of the memory bound, because others wait for the reply.
-const EXEMPT_GRANTS_PER_BOUND: usize = 32;
 
 /// What a connection needs after a turn.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +40,11 @@ pub(crate) enum Progress {
 }
 
 pub(crate) struct Connection {
+    /// It tells this connection from earlier ones with the same index.
+    pub(crate) serial_number: u64,
+    /// Whether its running operations are to fail at the end of this iteration of the event loop.
+    pub(crate) is_cancelled: bool,
+    pub(crate) account: Account,
     pub(crate) socket: Socket,
     pub(crate) pipeline: Pipeline,
     pub(crate) timer: CommandTimer,
@@ -68,14 +59,17 @@ pub(crate) struct Connection {
     is_streaming: bool,
     /// Whether a turn has used all input, and none is known to have arrived since.
     is_drained: bool,
-    has_discarded_input: bool,
-    is_lingering: bool,
-    /// For a closing connection: the bytes that the client has acknowledged, and since when.
-    delivery: Option<(u64, Instant)>,
+    closing: Closing,
 }
 
 impl Connection {
-    pub(crate) fn new(mut socket: Socket, shared: &Shared, now: Instant) -> io::Result<Self> {
+    pub(crate) fn new(
+        mut socket: Socket,
+        index: usize,
+        serial_number: u64,
+        shared: &Shared,
+        now: Instant,
+    ) -> io::Result<Self> {
         if let Some(acceptor) = &shared.options.tls {
             socket.start_tls(acceptor);
         }
@@ -84,6 +78,9 @@ impl Connection {
         let age = socket.read_activity()?.send_idle_duration;
         let connected_at = now.checked_sub(age).unwrap_or(shared.started_at);
         Ok(Self {
+            serial_number,
+            is_cancelled: false,
+            account: Account::new(index, now),
             pipeline: Pipeline::new(shared, socket.get_peer_address()),
             socket,
             timer: CommandTimer::new(connected_at),
@@ -93,21 +90,12 @@ impl Connection {
             is_backlogged: false,
             is_streaming: false,
             is_drained,
-            has_discarded_input: false,
-            is_lingering: false,
-            delivery: None,
+            closing: Closing::default(),
         })
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
         self.pipeline.get_used_bytes() + self.socket.get_capacity_bytes()
-    }
-
-    /// Returns the size of the incomplete and the unsent replies if it exceeds `grant`, and otherwise 0.
-    #[inline]
-    pub(crate) fn get_oversized_reply_bytes(&self, grant: Grant) -> usize {
-        let length = self.pipeline.get_incomplete_reply_length() + self.socket.get_unsent_length();
-        if length > grant.allowed_bytes.max(MIN_GRANTED_BYTES) { length } else { 0 }
     }
 
     /// Returns when the timeout of the oldest operation that has not been submitted began.
@@ -128,6 +116,20 @@ impl Connection {
                 && !self.pipeline.has_expired_input()
                 && self.pipeline.is_oldest_large_read()
         })
+    }
+
+    /// Returns whether an operation has been submitted to the worker and has not completed.
+    #[inline]
+    pub(crate) fn is_running(&self) -> bool {
+        !self.account.running.is_empty()
+    }
+
+    /// Returns whether a read is running, and no command has arrived after `received_at`.
+    #[inline]
+    pub(crate) fn awaits_reads_of(&self, received_at: Instant) -> bool {
+        self.account.running.counts[Lane::Read as usize] > 0
+            && self.pipeline.scheduler.get_newest_arrival() == Some(received_at)
+            && !self.is_backlogged
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -199,128 +201,17 @@ impl Connection {
         self.socket.get_received_length() + self.socket.count_queued_bytes()
     }
 
+    /// Fails the commands that are not running, up to the end of `input_length` bytes of input. Returns whether the
+    /// worker must cancel others.
+    pub(crate) fn cancel_commands(&mut self, input_length: usize) -> bool {
+        self.pipeline.cancel_commands(input_length);
+        self.is_cancelled = self.is_running();
+        self.is_cancelled
+    }
+
     /// Fails the commands that have arrived and not started, for `cause`.
     pub(crate) fn expire_input(&mut self, cause: Cause) {
         self.pipeline.expire_input(self.count_input_bytes(), cause);
-    }
-
-    /// Updates the timer at the start of a turn, and fails the input that has timed out.
-    #[inline]
-    fn check_timer(&mut self, turn: &Turn<'_>) {
-        // The wait for the client to read, or for its own range delete, does not count.
-        if self.socket.get_unsent_length() > 0 || self.pipeline.scheduler.has_range_delete() {
-            self.restart_timers(turn.observed_at);
-        }
-        if std::mem::take(&mut self.is_drained) {
-            self.timer.advance_start(turn.observed_at);
-        }
-        let started_at = self.get_timeout_start(turn.observed_at);
-        if turn.step.now - started_at >= turn.shared.options.client.get_timeout() {
-            self.expire_input(if turn.grant.is_admitted == [true; LANES.len()] {
-                Cause::Timeout
-            } else {
-                Cause::Overloaded
-            });
-            // That applies to no input that arrives later.
-            self.restart_timers(turn.observed_at);
-        }
-    }
-
-    fn restart_timers(&mut self, observed_at: Instant) {
-        self.timer.advance_start(observed_at);
-        self.pipeline.read_timer.stop();
-    }
-
-    /// Sends the complete replies with one system call, and starts commands after at most one more.
-    /// Call [`Liveness::update_proof`] before it.
-    pub(crate) fn run_turn(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
-        let progress = self.transfer_commands(turn);
-        self.liveness.record_turn_end(&self.socket);
-        progress
-    }
-
-    fn transfer_commands(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
-        if self.socket.is_broken() {
-            return Err(io::ErrorKind::ConnectionReset.into());
-        }
-        self.check_timer(turn);
-        let unsent_length = self.socket.get_unsent_length();
-        self.socket.flush()?;
-        if unsent_length == 0 || self.socket.get_unsent_length() < unsent_length {
-            self.progressed_at = turn.step.now;
-        }
-        self.is_stalled = false;
-        self.send_replies(turn.buffer)?;
-        if self.pipeline.is_closed() {
-            return self.continue_closing();
-        }
-
-        let awaits_reply = self.pipeline.awaits_reply();
-        let is_admitted = turn.grant.is_admitted;
-        if self.liveness.is_proof_pending(&self.socket, awaits_reply, turn.step.now) {
-            turn.grant.is_admitted[Lane::Write as usize] = false;
-            turn.grant.is_admitted[Lane::Delete as usize] = false;
-        }
-        let mut room = self.create_room(turn);
-        let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
-        let stop_reason = if self.socket.get_unsent_length() < limits.unsent_bytes {
-            self.receive_and_start(&mut room, turn)?
-        } else if self.socket.get_received_length() >= limits.input_bytes {
-            // A client that is blocked in its own write would otherwise wait forever.
-            self.is_stalled = true;
-            return Ok(Progress::Waiting);
-        } else if !self.socket.can_receive_ahead() || self.receive_ahead(&mut room, turn.grant)? {
-            let is_runnable = self.socket.can_receive_ahead();
-            return Ok(if is_runnable { Progress::Runnable } else { Progress::Waiting });
-        } else {
-            StopReason::GrantUsed
-        };
-        if self.pipeline.is_oldest_multi_key_read() {
-            self.pipeline.read_timer.start_once(room.started_at);
-        }
-        self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
-        self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
-        let is_input_held_back =
-            self.is_backlogged && self.pipeline.has_long_write() && self.socket.can_receive_ahead();
-        // A long write continues only while its client is connected, and the end of the stream arrives
-        // only after all other input.
-        let has_read_ahead = is_input_held_back
-            && self.liveness.is_proof_expiring(turn.step.now)
-            && self.get_used_bytes() < turn.grant.allowed_bytes
-            && self.socket.get_received_length() < limits.input_bytes
-            && self.receive_ahead(&mut room, turn.grant)?;
-        let is_runnable = has_read_ahead
-            || self.pipeline.is_closed()
-            || match stop_reason {
-                StopReason::WindowFull => self.pipeline.is_below_limits(),
-                // The commands behind an exempt read need a turn of their own, also after its failure.
-                StopReason::GrantUsed => {
-                    room.free_bytes < free_bytes
-                        || (room.is_exempt && !self.pipeline.has_waiting_read())
-                }
-                _ => self.socket.is_readable(),
-            };
-        if is_runnable {
-            return Ok(Progress::Runnable);
-        }
-        let awaits_proof = room.refused_lane.is_some_and(|lane| is_admitted[lane as usize]);
-        if stop_reason == StopReason::GrantUsed && awaits_proof {
-            return Ok(Progress::Polling);
-        }
-        if stop_reason == StopReason::GrantUsed && !turn.is_running {
-            if turn.grant.window == 0 {
-                return Ok(Progress::NotAdmitted(Lane::Read));
-            } else if let Some(lane) = room.refused_lane {
-                return Ok(Progress::NotAdmitted(lane));
-            }
-            self.is_stalled = self.socket.get_unsent_length() > 0;
-            if !turn.can_run_large_read && self.pipeline.is_next_key_queued() {
-                return Ok(Progress::Polling);
-            } else if !self.is_stalled && self.needs_exemption(turn.grant) {
-                return Ok(Progress::NotExempt);
-            }
-        }
-        Ok(if is_input_held_back { Progress::Polling } else { Progress::Waiting })
     }
 
     /// Returns why the connection must be closed, if one of its timeouts has passed.
@@ -335,172 +226,8 @@ impl Connection {
         }
     }
 
-    /// Returns whether a closing connection has lingered long enough. It fails if the client has
-    /// accepted none of its remaining replies for `stall_timeout`.
-    pub(crate) fn check_delivery(
-        &mut self,
-        stall_timeout: Duration,
-        now: Instant,
-    ) -> io::Result<bool> {
-        let is_delivering = self.is_lingering || (self.pipeline.is_closed() && self.is_stalled);
-        if !is_delivering {
-            self.delivery = None;
-            return Ok(false);
-        }
-        let count = self.socket.read_activity()?.acknowledged_count;
-        self.delivery.take_if(|(earlier_count, _)| *earlier_count != count);
-        let idle_duration = now - self.delivery.get_or_insert((count, now)).1;
-        if self.is_lingering && count >= self.socket.get_sent_count() {
-            Ok(idle_duration >= LINGER_TIMEOUT)
-        } else if idle_duration >= stall_timeout {
-            Err(io::ErrorKind::TimedOut.into())
-        } else {
-            Ok(false)
-        }
-    }
-
     pub(crate) fn shrink_buffers(&mut self) {
         self.socket.release_buffers();
         self.pipeline.shrink_buffers();
-    }
-
-    #[inline]
-    fn needs_exemption(&self, grant: Grant) -> bool {
-        self.get_oversized_reply_bytes(grant) > 0
-            && !grant.is_exempt
-            && !self.pipeline.has_expired_input()
-    }
-
-    fn create_room(&self, turn: &Turn<'_>) -> Room {
-        let is_idle = !turn.is_running && self.socket.get_unsent_length() == 0;
-        let min_bytes = match (is_idle, turn.grant.window) {
-            (false, _) => 0,
-            (true, 0) => MIN_LOCAL_BYTES,
-            (true, _) if self.needs_exemption(turn.grant) => 0,
-            (true, _) => MIN_GRANTED_BYTES,
-        };
-        let mut free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_used_bytes());
-        let is_exempt = is_idle && turn.grant.is_exempt && self.pipeline.has_waiting_read();
-        if is_exempt {
-            let max_bytes = turn.shared.options.max_buffered_bytes_per_thread;
-            free_bytes = free_bytes.max(max_bytes / EXEMPT_GRANTS_PER_BOUND);
-        }
-        Room {
-            started_at: self.timer.get_start(turn.observed_at),
-            refused_lane: None,
-            free_bytes: free_bytes.max(min_bytes),
-            shortens_page: is_idle,
-            is_exempt,
-        }
-    }
-
-    fn receive_and_start(
-        &mut self,
-        room: &mut Room,
-        turn: &mut Turn<'_>,
-    ) -> io::Result<StopReason> {
-        let mut stop_reason = self.start_commands(room, turn);
-        if stop_reason == StopReason::IncompleteInput && self.socket.is_readable() {
-            stop_reason = match self.receive_input(room, turn)? {
-                true => self.start_commands(room, turn),
-                false => StopReason::GrantUsed,
-            };
-        }
-        // The replies that needed no operation.
-        self.send_replies(turn.buffer)?;
-        if stop_reason == StopReason::IncompleteInput && self.socket.is_at_end() {
-            self.pipeline.close();
-        }
-        Ok(stop_reason)
-    }
-
-    /// Receives once, and returns `true`, if `room` allows the input buffer to grow. A connection
-    /// that is not admitted receives only into a buffer of the initial size.
-    fn receive_input(&mut self, room: &mut Room, turn: &Turn<'_>) -> io::Result<bool> {
-        let is_small = self.socket.get_input().len() < MIN_LOCAL_BYTES;
-        if room.free_bytes == 0 || (turn.grant.window == 0 && !is_small) {
-            return Ok(false);
-        }
-        let capacity_bytes = self.socket.get_capacity_bytes();
-        let can_grow = self.is_streaming && room.free_bytes > 4 * STREAMING_INPUT_BYTES;
-        if can_grow {
-            self.socket.reserve_input(STREAMING_INPUT_BYTES);
-        }
-        self.receive_once()?;
-        self.is_streaming = self.socket.is_readable();
-        if can_grow || !is_small {
-            room.take_bytes(self.socket.get_capacity_bytes().saturating_sub(capacity_bytes));
-        }
-        Ok(true)
-    }
-
-    /// As [`Connection::receive_input`], for commands that cannot start yet.
-    fn receive_ahead(&mut self, room: &mut Room, grant: Grant) -> io::Result<bool> {
-        let received_length = self.socket.get_received_length();
-        if room.free_bytes == 0 || (grant.window == 0 && received_length >= MIN_LOCAL_BYTES) {
-            return Ok(false);
-        }
-        let max_length = (self.pipeline.get_limits().input_bytes - received_length)
-            .min(room.free_bytes)
-            .min(MAX_AHEAD_BYTES_PER_TURN);
-        let length = self.socket.receive_ahead(max_length)?;
-        self.liveness.record_receive(length);
-        room.take_bytes(length);
-        Ok(true)
-    }
-
-    fn receive_once(&mut self) -> io::Result<()> {
-        self.liveness.record_receive(self.socket.receive()?);
-        Ok(())
-    }
-
-    fn start_commands(&mut self, room: &mut Room, turn: &mut Turn<'_>) -> StopReason {
-        let mut input = self.socket.get_input();
-        let stop_reason = self.pipeline.start_commands(&mut input, room, turn);
-        let consumed_length = self.socket.get_input().len() - input.len();
-        self.socket.consume_input(consumed_length);
-        if consumed_length > 0 && self.pipeline.scheduler.get_operation_count() == 0 {
-            // Commands without an operation have finished already.
-            self.timer.advance_start(turn.observed_at);
-        }
-        stop_reason
-    }
-
-    fn send_replies(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let has_unread_commands = self.socket.get_received_length() > 0
-            || (self.socket.is_readable() && !self.socket.has_hangup());
-        loop {
-            buffer.clear();
-            self.pipeline.encode_replies(buffer, SEND_CHUNK_BYTES, has_unread_commands);
-            self.socket.send(buffer)?;
-            if buffer.len() < SEND_CHUNK_BYTES {
-                return Ok(());
-            }
-        }
-    }
-
-    fn continue_closing(&mut self) -> io::Result<Progress> {
-        self.is_backlogged = false;
-        self.receive_once()?;
-        self.has_discarded_input |= !self.socket.get_input().is_empty();
-        self.socket.consume_input(self.socket.get_input().len());
-        self.is_stalled = self.socket.get_unsent_length() > 0;
-        if !self.is_stalled && self.pipeline.is_idle() {
-            if self.socket.is_at_end() || !(self.is_lingering || self.needs_linger()?) {
-                return Ok(Progress::Finished);
-            }
-            if !std::mem::replace(&mut self.is_lingering, true) {
-                self.socket.finish_sending()?;
-            }
-        }
-        Ok(if self.socket.is_readable() { Progress::Runnable } else { Progress::Waiting })
-    }
-
-    /// Returns whether the client is still sending, or may not have read all replies.
-    fn needs_linger(&self) -> io::Result<bool> {
-        let (activity, sent_count) = (self.socket.read_activity()?, self.socket.get_sent_count());
-        Ok(self.has_discarded_input
-            || activity.acknowledged_count < sent_count
-            || (sent_count > 0 && activity.send_idle_duration < LINGER_TIMEOUT))
     }
 }

@@ -1,6 +1,5 @@
 //! The loop of one server thread: its worker, and the connections whose commands that worker runs.
 
-mod entry;
 mod maintenance;
 mod operations;
 mod run_queue;
@@ -18,15 +17,11 @@ use slab::Slab;
 
 use crate::admission::{Admission, LANES, Lane};
 use crate::connection::Connection;
-use crate::deadline::PollHistory;
-use crate::fairness::Fairness;
-use crate::large_reads::LargeReadQueue;
 use crate::metrics::Counters;
-use crate::range_deadlines::RangeDeadlines;
 use crate::scheduler::Step;
-use crate::server::Shared;
-use entry::Entry;
-use operations::decode_tag;
+use crate::shared::Shared;
+use crate::timeouts::{PollHistory, RangeDeadlines};
+use operations::Tag;
 use run_queue::RunQueue;
 
 /// The interval at which timeouts are checked and metrics are published is this fraction of the
@@ -45,17 +40,15 @@ pub(crate) struct EventLoop {
     worker: Worker,
     inbox: Inbox,
     /// Indexed by token.
-    entries: Slab<Entry>,
+    connections: Slab<Connection>,
     run_queue: RunQueue,
     admission: Admission,
-    fairness: Fairness,
-    large_reads: LargeReadQueue,
     range_deadlines: Rc<RangeDeadlines>,
     /// The events of the sockets before this time have been handled.
     observed_at: Instant,
     /// By [`Lane`], whether an operation has timed out since the last turn.
     has_timeout: [bool; LANES.len()],
-    /// Whether the worker still runs operations of a cancelled entry.
+    /// Whether the worker still runs operations of a cancelled or closed connection.
     has_cancellation: bool,
     step: Step,
     buffer: Vec<u8>,
@@ -83,14 +76,12 @@ impl EventLoop {
         worker.set_cancellation_source(move || source.take_expired_tags());
         let mut event_loop = Self {
             admission: Admission::new(shared.options.max_buffered_bytes_per_thread, Instant::now()),
-            fairness: Fairness::new(Instant::now()),
             shared,
             thread_index,
             worker,
             inbox,
-            entries: Slab::new(),
+            connections: Slab::new(),
             run_queue: RunQueue::default(),
-            large_reads: LargeReadQueue::default(),
             range_deadlines,
             observed_at: Instant::now(),
             has_timeout: [false; LANES.len()],
@@ -113,70 +104,78 @@ impl EventLoop {
         let (mut now, client_timeout) = (Instant::now(), self.shared.options.client_timeout);
         let mut polls = PollHistory::new(now);
         while (self.cancellation_deadline)
-            .is_none_or(|deadline| now < deadline + client_timeout && !self.entries.is_empty())
+            .is_none_or(|deadline| now < deadline + client_timeout && !self.connections.is_empty())
         {
             let sleep_duration = self.get_sleep_duration(now);
             self.worker.poll(Some(sleep_duration))?;
             self.run_queue.record_poll();
             let event_count = self.worker.get_user_events().count();
-            self.observed_at = polls.record_poll(now, event_count, self.entries.len());
+            self.observed_at = polls.record_poll(now, event_count, self.connections.len());
             now = Instant::now();
-            self.step.now = now;
-            self.cancel_expired_connections();
-            self.handle_events(now);
-            self.handle_completions(now);
-            // These would probably time out too, after they had taken the capacity from newer ones.
-            let has_timeout = std::mem::take(&mut self.has_timeout);
-            if has_timeout != [false; LANES.len()] {
-                self.expire_waiters(|lane| {
-                    has_timeout[lane as usize] || has_timeout[Lane::Read as usize]
-                });
-            }
-            while let Some(socket) = self.inbox.pop_socket() {
-                if let Err(error) = self.add_connection(socket, now) {
-                    tracing::warn!(%error, "dropped a new connection");
-                }
-            }
-            if self.inbox.is_closed() && self.cancellation_deadline.is_none() {
-                self.start_shutdown(now);
-            }
-            for _ in 0..self.run_queue.get_ready_count() {
-                let index = self.run_queue.pop_ready().expect("the count was read above");
-                self.run_connection(index, None, now);
-            }
-            if self.next_maintenance_at <= now {
-                self.run_maintenance(now);
-            }
-            self.admit_waiters(now);
-            if std::mem::take(&mut self.has_cancellation) {
-                self.worker.cancel_requests(|tag| self.entries[decode_tag(tag).0].is_cancelled);
-                self.entries.iter_mut().for_each(|(_, entry)| entry.is_cancelled = false);
-            }
+            self.run_iteration(now);
         }
         self.worker.cancel_requests(|_| true);
         self.worker.close();
         Ok(())
     }
 
+    /// Does the work between two polls.
+    fn run_iteration(&mut self, now: Instant) {
+        self.step.now = now;
+        self.cancel_expired_connections();
+        self.handle_events(now);
+        self.handle_completions(now);
+        // These would probably time out too, after they had taken the capacity from newer ones.
+        let has_timeout = std::mem::take(&mut self.has_timeout);
+        if has_timeout != [false; LANES.len()] {
+            self.expire_waiters(|lane| {
+                has_timeout[lane as usize] || has_timeout[Lane::Read as usize]
+            });
+        }
+        while let Some(socket) = self.inbox.pop_socket() {
+            if let Err(error) = self.add_connection(socket, now) {
+                tracing::warn!(%error, "dropped a new connection");
+            }
+        }
+        if self.inbox.is_closed() && self.cancellation_deadline.is_none() {
+            self.start_shutdown(now);
+        }
+        for _ in 0..self.run_queue.get_ready_count() {
+            let index = self.run_queue.pop_ready().expect("the count was read above");
+            self.run_connection(index, None, now);
+        }
+        if self.next_maintenance_at <= now {
+            self.run_maintenance(now);
+        }
+        self.admit_waiters(now);
+        if std::mem::take(&mut self.has_cancellation) {
+            let find_connection =
+                |tag: Tag| self.connections.get(tag.index).filter(|it| tag.is_from(it));
+            self.worker.cancel_requests(|tag| {
+                find_connection(Tag::decode(tag)).is_none_or(|it| it.is_cancelled)
+            });
+            self.connections.iter_mut().for_each(|(_, connection)| connection.is_cancelled = false);
+        }
+    }
+
     /// Returns for how long the next poll may wait for an event.
     fn get_sleep_duration(&mut self, now: Instant) -> Duration {
         let turn_at = self.run_queue.find_next_time(now).unwrap_or(self.next_maintenance_at);
-        if std::mem::take(&mut self.large_reads.has_advanced) || self.admission.can_pass_exemption()
-        {
+        if self.admission.take_progress_flag() {
             return Duration::ZERO;
         }
         let mut max_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
-        if !self.admission.running.is_empty() || self.run_queue.awaits_poll() {
+        if self.admission.has_running_operations() || self.run_queue.awaits_poll() {
             max_duration = max_duration.min(MAX_BUSY_SLEEP_DURATION);
         }
         max_duration.min(turn_at.min(self.next_maintenance_at) - now)
     }
 
     fn add_connection(&mut self, mut socket: Socket, now: Instant) -> io::Result<()> {
-        let vacant = self.entries.vacant_entry();
-        socket.register(self.worker.get_registry(), Token(vacant.key()))?;
-        self.run_queue.add_connection(vacant.key());
-        vacant.insert(Entry::new(Connection::new(socket, &self.shared, now)?, now));
+        let (index, serial_number) = (self.connections.vacant_key(), self.counters.accepted_count);
+        socket.register(self.worker.get_registry(), Token(index))?;
+        self.connections.insert(Connection::new(socket, index, serial_number, &self.shared, now)?);
+        self.run_queue.add_connection(index);
         self.counters.accepted_count += 1;
         Ok(())
     }
@@ -184,50 +183,36 @@ impl EventLoop {
     /// Cancels the other commands of the connections whose range deletes have reached their deadline.
     fn cancel_expired_connections(&mut self) {
         for index in self.range_deadlines.take_expired_indexes() {
-            let entry = &mut self.entries[index];
-            let input_length = entry.connection.as_ref().map_or(0, Connection::count_input_bytes);
-            self.has_cancellation |= entry.cancel_commands(input_length);
+            let connection = &mut self.connections[index];
+            self.has_cancellation |= connection.cancel_commands(connection.count_input_bytes());
         }
     }
 
     fn handle_events(&mut self, now: Instant) {
         for event in self.worker.get_user_events() {
-            if let Some(entry) = self.entries.get_mut(event.token().0)
-                && let Some(connection) = &mut entry.connection
-            {
+            if let Some(connection) = self.connections.get_mut(event.token().0) {
                 if connection.handle_event(event, self.observed_at, now) {
                     self.admission.record_abandonment(now);
-                    self.has_cancellation |= entry.cancel_commands(usize::MAX);
+                    self.has_cancellation |= connection.cancel_commands(usize::MAX);
                 }
                 self.run_queue.push_now(event.token().0);
             }
         }
     }
 
+    /// Its running operations are cancelled before the next poll.
     fn close_connection(&mut self, index: usize) {
-        let entry = &mut self.entries[index];
-        self.has_cancellation |= entry.cancel_commands(usize::MAX);
-        (entry.connection, entry.waiting_lane) = (None, None);
+        let connection = self.connections.remove(index);
+        self.has_cancellation |= connection.is_running();
         self.range_deadlines.remove_connection(index);
-        self.admission.update_exemption(index, 0);
-        self.large_reads.update_read(index, &mut entry.large_read_start, None);
-        if let Some(started_at) = entry.exemption_key.take() {
-            self.admission.remove_exemption_waiter(index, started_at);
-        }
-        self.admission
-            .update_usage(&mut entry.used_bytes, entry.running.reserved_bytes.iter().sum());
-        if entry.running.is_empty() {
-            self.entries.remove(index);
-        }
+        self.admission.close_account(connection.account);
     }
 
     fn start_shutdown(&mut self, now: Instant) {
         self.cancellation_deadline = Some(now + self.shared.options.client.get_timeout() * 2);
-        for (index, entry) in &mut self.entries {
-            if let Some(connection) = &mut entry.connection {
-                connection.pipeline.close();
-                self.run_queue.push_now(index);
-            }
+        for (index, connection) in &mut self.connections {
+            connection.pipeline.close();
+            self.run_queue.push_now(index);
         }
     }
 }

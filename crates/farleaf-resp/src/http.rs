@@ -7,7 +7,7 @@ use farleaf::admin::{self, Status};
 use tokio::sync::Mutex;
 
 use crate::exposition::encode_metrics;
-use crate::server::Shared;
+use crate::shared::Shared;
 
 /// Scrapes within this time share one query of the memory servers.
 const STATUS_LIFETIME: Duration = Duration::from_secs(2);

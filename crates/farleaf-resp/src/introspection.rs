@@ -8,7 +8,7 @@ use crate::encoder::Encoder;
 use crate::metrics::Snapshot;
 use crate::parser::Arguments;
 use crate::pattern::Pattern;
-use crate::server::Shared;
+use crate::shared::Shared;
 use crate::slow_log::MAX_SLOW_LOG_LENGTH;
 
 /// The Redis version that clients are told, from which they infer the protocol features.

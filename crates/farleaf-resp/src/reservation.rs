@@ -5,11 +5,9 @@
 //! result is kept only if the budget has room for it.
 
 use farleaf::{
-    BatchOperation, Bytes, Condition, Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Response,
-    Write,
+    BatchOperation, Bytes, Condition, Entries, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request,
+    Response, Write,
 };
-
-use crate::scheduler::OperationResult;
 
 /// The state of an operation in the worker.
 pub(crate) const OPERATION_BYTES: usize = 512;
@@ -77,7 +75,7 @@ impl SizeEstimate {
     }
 
     #[inline]
-    pub(crate) fn record_result(&mut self, result: &OperationResult) {
+    pub(crate) fn record_result(&mut self, result: &Result<Response, Error>) {
         match result {
             Ok(Response::Value(value)) => {
                 let decayed = (self.value_length - self.value_length / 16).max(INLINE_VALUE_BYTES);
@@ -107,7 +105,7 @@ fn measure_write(write: &Write) -> usize {
 
 /// Returns the memory that `result` and its reply take.
 #[inline]
-pub(crate) fn measure_result(result: &OperationResult) -> usize {
+pub(crate) fn measure_result(result: &Result<Response, Error>) -> usize {
     match result {
         Ok(Response::Value(Some(value)) | Response::Written { previous: Some(value), .. }) => {
             COPY_COUNT * value.len()

@@ -29,8 +29,8 @@ use self::combining::{Replay, Run, find_refusal_cause};
 use self::ranges::{OrderedKey, PendingRange};
 use crate::reservation::{MAX_LOOKUP_BYTES, OPERATION_BYTES, measure_result};
 
-/// The position of an operation on its connection. It wraps around.
-pub(crate) type Sequence = u32;
+/// The position of an operation on its connection. It wraps around, after many times its pending operations.
+pub(crate) type Sequence = u16;
 pub(crate) type OperationResult = Result<Response, Error>;
 
 /// An operation that is to run now.
@@ -109,7 +109,7 @@ struct Operation {
     received_at: Instant,
     submitted_at: Instant,
     link: ChainLink,
-    dependents: SmallVec<[Sequence; 4]>,
+    dependents: SmallVec<[Sequence; 8]>,
 }
 
 #[derive(Default)]

@@ -2,84 +2,24 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use farleaf::{ConnectError, Options, Worker};
-use farleaf_fabric::Token;
+use farleaf::{ConnectError, Worker};
 use farleaf_socket::{Acceptor, HttpServer, InboxSender, bind_listener, create_inbox};
-use farleaf_tls::TlsAcceptor;
 
-use crate::clients::ClientList;
 use crate::descriptors::get_connection_limit;
 use crate::event_loop::EventLoop;
 use crate::http::Endpoints;
-use crate::metrics::Snapshot;
-use crate::slow_log::SlowLog;
-use crate::users::{Users, UsersError};
+use crate::options::{OUTCOME_TIMEOUT_DIVISOR, PASSWORD_VARIABLE, ServerOptions};
+use crate::shared::Shared;
+use crate::users::UsersError;
 
-/// The environment variable that holds the password of RESP clients.
-pub const PASSWORD_VARIABLE: &str = "FARLEAF_PASSWORD";
-
-/// Stock clients give up after 2 s (Jedis), 3 s (go-redis) or 5 s (redis-py, node-redis), and some then
-/// resend the command. The reply must come first.
-const DEFAULT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A write that is in flight at its timeout gets this fraction of it again. So does an `MGET` that gets
-/// the exemption from the memory budget, or in overload each would fail just after its wait.
-pub(crate) const OUTCOME_TIMEOUT_DIVISOR: u32 = 5;
 const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For the code `ERR`, phpredis returns what it returns for an absent key.
 const CONNECTION_REFUSAL: &[u8] = b"-TRYAGAIN max number of clients reached\r\n";
-
-/// The settings of a [`Server`].
-#[derive(Clone, Debug)]
-pub struct ServerOptions {
-    /// The address to listen on. Port 0 chooses a free port.
-    pub listen: String,
-    /// How to reach the pool. Its thread count is the number of event loops.
-    pub client: Options,
-    /// The password of the user `default`, who is an admin.
-    pub password: Option<Token>,
-    /// The other users. Without any, and without a password, `listen` must be a loopback address.
-    pub users: Users,
-    /// With one, clients must use TLS.
-    pub tls: Option<TlsAcceptor>,
-    /// The address on which to serve `/metrics` and `/ready` over HTTP.
-    pub metrics_listen: Option<String>,
-    /// Connections beyond this many get an error and are closed. The server lowers it if the limit on
-    /// file descriptors would leave too few for the connections to the pool.
-    pub max_connections: usize,
-    /// The bound on the requests, results and replies that one thread holds for its clients. Further
-    /// commands wait.
-    pub max_buffered_bytes_per_thread: usize,
-    /// A connection is closed if it has not authenticated after this time, or if its buffers are
-    /// full and it reads nothing for this time. An idle connection stays open.
-    pub client_timeout: Duration,
-    /// `SLOWLOG` lists the operations that take at least this long.
-    pub slow_log_threshold: Duration,
-}
-
-impl ServerOptions {
-    /// Returns the default settings. It lowers the timeout of `client` to at most 1.5 s, so that stock
-    /// clients get a reply before their own timeouts. Assign to the field for a longer one.
-    pub fn new(listen: impl Into<String>, client: Options) -> Self {
-        let timeout = client.get_timeout().min(DEFAULT_TIMEOUT);
-        Self {
-            listen: listen.into(),
-            client: client.with_timeout(timeout),
-            password: None,
-            users: Users::default(),
-            tls: None,
-            metrics_listen: None,
-            max_connections: 10_000,
-            max_buffered_bytes_per_thread: 256 << 20,
-            client_timeout: Duration::from_secs(30),
-            slow_log_threshold: Duration::from_millis(10),
-        }
-    }
-}
 
 /// Why a [`Server`] did not start.
 #[derive(Debug, thiserror::Error)]
@@ -93,36 +33,6 @@ pub enum StartError {
     /// A worker cannot join the pool.
     #[error(transparent)]
     Connect(#[from] ConnectError),
-}
-
-/// What the threads of a server share.
-pub(crate) struct Shared {
-    pub(crate) options: ServerOptions,
-    pub(crate) started_at: Instant,
-    pub(crate) slow_log: SlowLog,
-    pub(crate) clients: ClientList,
-    /// Set before the first connection is accepted.
-    max_connections: OnceLock<usize>,
-    /// Each thread counts privately, and copies its counters here a few times per second.
-    snapshots: Mutex<Vec<Arc<Snapshot>>>,
-}
-
-impl Shared {
-    pub(crate) fn get_max_connections(&self) -> usize {
-        self.max_connections.get().copied().unwrap_or(self.options.max_connections)
-    }
-
-    pub(crate) fn publish_snapshot(&self, thread_index: usize, snapshot: Snapshot) {
-        self.lock_snapshots()[thread_index] = Arc::new(snapshot);
-    }
-
-    pub(crate) fn copy_snapshots(&self) -> Vec<Arc<Snapshot>> {
-        self.lock_snapshots().clone()
-    }
-
-    fn lock_snapshots(&self) -> MutexGuard<'_, Vec<Arc<Snapshot>>> {
-        self.snapshots.lock().expect("no thread panics while it copies a snapshot")
-    }
 }
 
 /// A running RESP server. Dropping it is the same as [`Server::shutdown`].
@@ -153,14 +63,7 @@ impl Server {
             options.metrics_listen.as_ref().map(|address| bind_listener(address, None));
         let http_listener = http_listener.transpose()?;
         let thread_count = options.client.get_thread_count();
-        let shared = Arc::new(Shared {
-            options,
-            started_at: Instant::now(),
-            slow_log: SlowLog::default(),
-            clients: ClientList::default(),
-            max_connections: OnceLock::new(),
-            snapshots: Mutex::new(vec![Arc::default(); thread_count]),
-        });
+        let shared = Arc::new(Shared::new(options));
 
         let address = listener.local_addr()?;
         let mut server = Self {
@@ -206,7 +109,7 @@ impl Server {
     /// Returns whether all memory servers have restarted without their data. Only a new server can
     /// use a new pool at their addresses.
     pub fn is_pool_lost(&self) -> bool {
-        self.shared.lock_snapshots().iter().any(|snapshot| snapshot.is_pool_lost)
+        self.shared.copy_snapshots().iter().any(|snapshot| snapshot.is_pool_lost)
     }
 
     /// Stops listening, answers the commands that have started, closes the connections, releases all

@@ -8,7 +8,7 @@ use crate::commands::{Command, LocalCommand, Quoted, Refusal, identify_command, 
 use crate::encoder::{Encoder, Protocol};
 use crate::introspection::{COMPATIBLE_VERSION, write_commands, write_config, write_info};
 use crate::parser::Arguments;
-use crate::server::Shared;
+use crate::shared::Shared;
 use crate::snapshots::Snapshots;
 use crate::transaction::{Transaction, TransactionState};
 use crate::users::{DEFAULT_USER, Role};

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use farleaf::{EngineState, JoinError};
 
 use super::EventLoop;
-use crate::connection::Connection;
 use crate::metrics::Snapshot;
 
 /// During a shutdown, a client may accept none of its replies for this long.
@@ -17,12 +16,11 @@ const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 impl EventLoop {
     pub(super) fn run_maintenance(&mut self, now: Instant) {
         self.next_maintenance_at = now + self.maintenance_interval;
-        (0..self.entries.capacity()).for_each(|index| self.maintain_connection(index, now));
+        (0..self.connections.capacity()).for_each(|index| self.maintain_connection(index, now));
         self.admission.retain_waiters(|lane, index| {
-            self.entries.get(index).is_some_and(|entry| entry.waiting_lane == Some(lane))
+            self.connections.get(index).is_some_and(|it| it.account.waiting_lane == Some(lane))
         });
-        if std::mem::take(&mut self.admission.is_exemption_awaited) || self.admission.has_waiters()
-        {
+        if self.admission.take_contention_flag() {
             self.evict_stalled_connections(now);
         }
         self.step.submissions.shrink_to(0);
@@ -30,7 +28,7 @@ impl EventLoop {
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
         let worker = self.worker.get_metrics();
         let distances = worker.links.values().filter_map(|link| link.distance);
-        self.fairness.set_distance(distances.max().unwrap_or_default());
+        self.admission.set_distance(distances.max().unwrap_or_default());
         let snapshot = Snapshot {
             counters: self.counters.clone(),
             worker,
@@ -39,7 +37,7 @@ impl EventLoop {
                 self.worker.get_state(),
                 EngineState::Joining { last_error: Some(JoinError::PoolLost) }
             ),
-            connection_count: self.entries.len(),
+            connection_count: self.connections.len(),
             buffered_bytes: self.admission.get_used_bytes(),
         };
         self.shared.publish_snapshot(self.thread_index, snapshot);
@@ -47,10 +45,10 @@ impl EventLoop {
 
     /// Checks the timeouts of the connection at `index`.
     fn maintain_connection(&mut self, index: usize, now: Instant) {
-        let Some(entry) = self.entries.get_mut(index) else { return };
-        let Some(connection) = &mut entry.connection else { return };
+        let Some(connection) = self.connections.get_mut(index) else { return };
         connection.shrink_buffers();
-        self.admission.update_usage(&mut entry.used_bytes, connection.get_used_bytes());
+        let used_bytes = connection.get_used_bytes();
+        self.admission.set_used_bytes(&mut connection.account, used_bytes);
         if let Some(reason) = connection.find_timeout(&self.shared, now) {
             return self.evict_connection(index, reason);
         }
@@ -74,8 +72,8 @@ impl EventLoop {
                 .then(|| connection.count_input_bytes())
         };
         self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
-        let is_waiting = entry.waiting_lane.is_some()
-            || (connection.is_backlogged() && entry.running.is_empty());
+        let is_waiting = connection.account.waiting_lane.is_some()
+            || (connection.is_backlogged() && !connection.is_running());
         // Other connections may have freed the memory that a stalled one lacks.
         if cancelled_length.is_some()
             || connection.is_stalled()
@@ -83,16 +81,14 @@ impl EventLoop {
         {
             self.run_queue.push_now(index);
         }
-        self.has_cancellation |= cancelled_length.is_some_and(|it| entry.cancel_commands(it));
+        self.has_cancellation |= cancelled_length.is_some_and(|it| connection.cancel_commands(it));
     }
 
     /// Closes stalled connections, largest first, until memory is no longer scarce.
     fn evict_stalled_connections(&mut self, now: Instant) {
-        let is_stalled =
-            |connection: &Connection| connection.get_stall_duration(now) >= MAX_STALL_DURATION;
-        let mut stalled: Vec<_> = (self.entries.iter())
-            .filter(|(_, entry)| entry.connection.as_ref().is_some_and(is_stalled))
-            .map(|(index, entry)| (entry.used_bytes, index))
+        let mut stalled: Vec<_> = (self.connections.iter())
+            .filter(|(_, connection)| connection.get_stall_duration(now) >= MAX_STALL_DURATION)
+            .map(|(index, connection)| (connection.account.used_bytes, index))
             .collect();
         stalled.sort_unstable();
         while self.admission.is_memory_scarce()
@@ -103,9 +99,8 @@ impl EventLoop {
     }
 
     fn evict_connection(&mut self, index: usize, reason: &'static str) {
-        if let Some(connection) = &self.entries[index].connection {
-            tracing::warn!(peer = %connection.socket.get_peer_address(), reason, "closed a connection");
-        }
+        let peer = self.connections[index].socket.get_peer_address();
+        tracing::warn!(%peer, reason, "closed a connection");
         self.counters.eviction_count += 1;
         self.close_connection(index);
     }

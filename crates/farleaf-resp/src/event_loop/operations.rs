@@ -7,31 +7,54 @@ use farleaf::{Cause, Completion, Request};
 
 use super::EventLoop;
 use crate::admission::{LANES, Lane};
+use crate::connection::Connection;
 use crate::scheduler::{OperationKind, Sequence, Submission, is_timeout};
 
 const COMPLETIONS_PER_GROUP: usize = 32;
 
-fn encode_tag(index: usize, lane: Lane, sequence: Sequence) -> u64 {
-    ((index as u64) << 2 | lane as u64) << Sequence::BITS | u64::from(sequence)
+/// Identifies an operation in the worker.
+#[derive(Clone, Copy)]
+pub(super) struct Tag {
+    pub(super) index: usize,
+    /// The low bits of the serial number of the connection. Its index is reused as soon as it has closed.
+    serial_number: u16,
+    lane: Lane,
+    sequence: Sequence,
 }
 
-pub(super) fn decode_tag(tag: u64) -> (usize, Lane, Sequence) {
-    let lane = LANES[(tag >> Sequence::BITS & 3) as usize];
-    ((tag >> Sequence::BITS >> 2) as usize, lane, tag as Sequence)
+impl Tag {
+    #[inline]
+    fn encode(self) -> u64 {
+        let Self { index, serial_number, lane, sequence } = self;
+        (index as u64) << 34
+            | (lane as u64) << 32
+            | u64::from(serial_number) << 16
+            | u64::from(sequence)
+    }
+
+    #[inline]
+    pub(super) fn decode(tag: u64) -> Self {
+        let (index, lane) = ((tag >> 34) as usize, LANES[(tag >> 32 & 3) as usize]);
+        Self { index, serial_number: (tag >> 16) as u16, lane, sequence: tag as Sequence }
+    }
+
+    #[inline]
+    pub(super) fn is_from(self, connection: &Connection) -> bool {
+        self.serial_number == connection.serial_number as u16
+    }
 }
 
 impl EventLoop {
-    /// Submits the operations that a step of the connection at `index` has started. Its client was connected at
-    /// `connected_at`.
-    pub(super) fn submit_operations(&mut self, index: usize, connected_at: Instant) {
-        let running = &mut self.entries[index].running;
+    /// Submits the operations that a step of the connection at `index` has started.
+    pub(super) fn submit_operations(&mut self, index: usize) {
+        let Connection { serial_number, account, liveness, .. } = &mut self.connections[index];
+        let (serial_number, connected_at) = (*serial_number as u16, liveness.get_connected_at());
         for Submission { request, sequence, started_at, reserved_bytes } in
             self.step.submissions.drain(..)
         {
             let lane = Lane::for_request(&request);
-            running.add_operation(lane, reserved_bytes);
-            self.admission.running.add_operation(lane, reserved_bytes);
-            let tag = encode_tag(index, lane, sequence);
+            self.admission.add_operation(account, lane, reserved_bytes);
+            let tag = Tag { index, serial_number, lane, sequence }.encode();
             if matches!(request, Request::DeleteRange(_)) {
                 self.range_deadlines.add_request(index, tag, connected_at);
             }
@@ -51,8 +74,8 @@ impl EventLoop {
                 self.completions = group;
                 return;
             }
-            for (index, _, sequence) in group.iter().map(|completion| decode_tag(completion.tag)) {
-                if let Some(connection) = &self.entries[index].connection {
+            for Tag { index, sequence, .. } in group.iter().map(|it| Tag::decode(it.tag)) {
+                if let Some(connection) = self.connections.get(index) {
                     connection.pipeline.scheduler.prefetch_operation(sequence);
                 }
             }
@@ -62,17 +85,12 @@ impl EventLoop {
 
     #[inline]
     fn handle_completion(&mut self, completion: Completion, now: Instant) {
-        let (index, lane, sequence) = decode_tag(completion.tag);
-        let entry = &mut self.entries[index];
-        let reserved_bytes = match &entry.connection {
-            Some(connection) => connection.pipeline.scheduler.get_reservation(sequence),
-            None => {
-                entry.running.reserved_bytes[lane as usize] / entry.running.counts[lane as usize]
-            }
+        let tag @ Tag { index, lane, sequence, .. } = Tag::decode(completion.tag);
+        let Some(connection) = self.connections.get_mut(index).filter(|it| tag.is_from(it)) else {
+            return;
         };
-        entry.running.remove_operation(lane, reserved_bytes);
-        self.admission.running.remove_operation(lane, reserved_bytes);
-        let Some(connection) = &mut entry.connection else { return self.close_connection(index) };
+        let reserved_bytes = connection.pipeline.scheduler.get_reservation(sequence);
+        self.admission.remove_operation(&mut connection.account, lane, reserved_bytes);
         let (kind, received_at, submitted_at) =
             connection.pipeline.scheduler.describe_operation(sequence);
         if kind == OperationKind::DeleteRange {
@@ -103,22 +121,17 @@ impl EventLoop {
             }
         }
         let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_shared_bytes());
-        let buffer_bytes = entry.used_bytes - pipeline.scheduler.get_reserved_bytes();
+        let buffer_bytes = connection.account.used_bytes - pipeline.scheduler.get_reserved_bytes();
         self.step.combining_bytes = free_bytes / 2;
         pipeline.finish_operation(sequence, completion.result, free_bytes, &mut self.step);
         let used_bytes = buffer_bytes + pipeline.scheduler.get_reserved_bytes();
-        self.admission.update_usage(&mut entry.used_bytes, used_bytes);
+        self.admission.set_used_bytes(&mut connection.account, used_bytes);
         if !self.step.submissions.is_empty() {
             // A failure leaves the older proof, and recurs in the turn.
             _ = connection.liveness.update_proof(&connection.socket, self.observed_at, now);
-            let connected_at = connection.liveness.get_connected_at();
             self.run_queue.push_now(index);
-            self.submit_operations(index, connected_at);
-        } else if lane == Lane::Read
-            && entry.running.counts[Lane::Read as usize] > 0
-            && pipeline.scheduler.get_newest_arrival() == Some(received_at)
-            && !connection.is_backlogged()
-        {
+            self.submit_operations(index);
+        } else if lane == Lane::Read && connection.awaits_reads_of(received_at) {
             self.run_queue.push_delayed(index, now);
         } else {
             self.run_queue.push_now(index);

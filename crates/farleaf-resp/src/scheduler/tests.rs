@@ -371,7 +371,7 @@ fn a_waiting_lookup_reserves_for_its_value_only_when_it_joins_a_combined_write()
 #[test]
 fn chains_of_popped_operations_are_purged() {
     let mut scheduler = Scheduler::default();
-    for sequence in 0..10_000_u32 {
+    for sequence in 0..10_000_u16 {
         let request = create_write(&sequence.to_be_bytes());
         scheduler.push_request(request, 100, Instant::now(), &mut create_step());
         scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut create_step());

@@ -1,8 +1,4 @@
-//! When the timeout of a command begins.
-//!
-//! It begins when the command arrives, which can be long before this thread learns of it. A command
-//! that waits for earlier ones of its own connection counts as arriving when they advance, so that a
-//! long pipeline does not time out. For a write, [`crate::liveness`] limits that.
+//! The times at which commands count as having arrived.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::admission::MAX_WINDOW;
+use super::MAX_WINDOW;
 
 /// The limit on a near pool. That many inserts of random keys take about 2 ms of CPU time.
 const MIN_COMMAND_LIMIT: usize = 256;
@@ -20,27 +20,27 @@ const LIMIT_DURATION: Duration = Duration::from_millis(100);
 
 /// The number of consecutive commands of a connection that were its only pending one.
 #[derive(Default)]
-pub(crate) struct UnpipelinedCount(u32);
+pub(super) struct UnpipelinedCount(u32);
 
-pub(crate) struct Fairness {
+pub(super) struct Fairness {
     command_limit: usize,
     limited_until: Instant,
 }
 
 impl Fairness {
-    pub(crate) fn new(now: Instant) -> Self {
+    pub(super) fn new(now: Instant) -> Self {
         Self { command_limit: MAX_WINDOW, limited_until: now }
     }
 
     /// Sets the shortest round trip to the most distant memory server.
-    pub(crate) fn set_distance(&mut self, distance: Duration) {
+    pub(super) fn set_distance(&mut self, distance: Duration) {
         let command_count = distance.div_duration_f64(ROUND_TRIP_PER_COMMAND) as usize;
         self.command_limit = command_count.clamp(MIN_COMMAND_LIMIT, MAX_WINDOW);
     }
 
     /// Records that a turn has started commands, and left `pending_count` of them without a reply.
     #[inline]
-    pub(crate) fn record_turn(
+    pub(super) fn record_turn(
         &mut self,
         count: &mut UnpipelinedCount,
         pending_count: usize,
@@ -56,7 +56,7 @@ impl Fairness {
 
     /// Returns how many commands one connection may have pending.
     #[inline]
-    pub(crate) fn get_command_limit(&self, now: Instant) -> usize {
+    pub(super) fn get_command_limit(&self, now: Instant) -> usize {
         if now < self.limited_until { self.command_limit } else { MAX_WINDOW }
     }
 }

@@ -20,22 +20,22 @@ pub(crate) fn get_sample_key_count(result_count: usize, measured_bytes: usize) -
 
 /// For each connection whose oldest command is a large read, its index and the start of that command's timeout.
 #[derive(Default)]
-pub(crate) struct LargeReadQueue {
+pub(super) struct LargeReadQueue {
     reads: VecDeque<(usize, Instant)>,
     /// Whether the first read has changed since the event loop took this flag.
-    pub(crate) has_advanced: bool,
+    pub(super) has_advanced: bool,
 }
 
 impl LargeReadQueue {
     /// Returns whether a large read of the connection at `index` may start its keys.
     #[inline]
-    pub(crate) fn can_run(&self, index: usize) -> bool {
+    pub(super) fn can_run(&self, index: usize) -> bool {
         self.reads.front().is_none_or(|&(first_index, _)| first_index == index)
     }
 
     /// Replaces `queued_start`, which identifies the queued read of the connection at `index`, with `new_start`.
     #[inline]
-    pub(crate) fn update_read(
+    pub(super) fn update_read(
         &mut self,
         index: usize,
         queued_start: &mut Option<Instant>,

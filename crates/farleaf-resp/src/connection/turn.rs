@@ -1,0 +1,287 @@
+//! One turn of a connection: it sends replies, receives, starts commands, and decides what it waits for.
+
+use std::io;
+use std::time::Instant;
+
+use farleaf::Cause;
+
+use super::{Connection, Progress};
+use crate::admission::{Grant, LANES, Lane};
+use crate::pipeline::{Room, StopReason, Turn};
+use crate::reservation::MAX_LOOKUP_BYTES;
+
+/// Replies are encoded and sent in pieces of about this size, which stay in the processor's cache.
+const SEND_CHUNK_BYTES: usize = 256 << 10;
+/// The input buffer of a connection that fills a smaller one. A turn can then start a whole window of
+/// commands, which the worker batches.
+const STREAMING_INPUT_BYTES: usize = 256 << 10;
+/// One turn receives at most this much input that it cannot start yet.
+const MAX_AHEAD_BYTES_PER_TURN: usize = 1 << 20;
+/// The least room of an admitted connection that has nothing in progress. It covers any one entry.
+const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
+/// The same if it is not admitted, for commands that start no operation.
+const MIN_LOCAL_BYTES: usize = 8 << 10;
+/// With the exemption, the room is this fraction of the memory bound, because others wait for the reply.
+const EXEMPT_GRANTS_PER_BOUND: usize = 32;
+
+impl Connection {
+    /// Updates the timer at the start of a turn, and fails the input that has timed out.
+    #[inline]
+    fn check_timer(&mut self, turn: &Turn<'_>) {
+        // The wait for the client to read, or for its own range delete, does not count.
+        if self.socket.get_unsent_length() > 0 || self.pipeline.scheduler.has_range_delete() {
+            self.restart_timers(turn.observed_at);
+        }
+        if std::mem::take(&mut self.is_drained) {
+            self.timer.advance_start(turn.observed_at);
+        }
+        let started_at = self.get_timeout_start(turn.observed_at);
+        if turn.step.now - started_at >= turn.shared.options.client.get_timeout() {
+            self.expire_input(if turn.grant.is_admitted == [true; LANES.len()] {
+                Cause::Timeout
+            } else {
+                Cause::Overloaded
+            });
+            // That applies to no input that arrives later.
+            self.restart_timers(turn.observed_at);
+        }
+    }
+
+    fn restart_timers(&mut self, observed_at: Instant) {
+        self.timer.advance_start(observed_at);
+        self.pipeline.read_timer.stop();
+    }
+
+    /// Sends the complete replies with one system call, and starts commands after at most one more.
+    /// Call [`Liveness::update_proof`] before it.
+    pub(crate) fn run_turn(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
+        let progress = self.transfer_commands(turn);
+        self.liveness.record_turn_end(&self.socket);
+        progress
+    }
+
+    fn transfer_commands(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
+        if self.socket.is_broken() {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        self.check_timer(turn);
+        self.flush_replies(turn)?;
+        if self.pipeline.is_closed() {
+            return self.continue_closing();
+        }
+        let (awaits_reply, is_admitted) = (self.pipeline.awaits_reply(), turn.grant.is_admitted);
+        if self.liveness.is_proof_pending(&self.socket, awaits_reply, turn.step.now) {
+            turn.grant.is_admitted[Lane::Write as usize] = false;
+            turn.grant.is_admitted[Lane::Delete as usize] = false;
+        }
+        let mut room = self.create_room(turn);
+        let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
+        let stop_reason = if self.socket.get_unsent_length() < limits.unsent_bytes {
+            self.receive_and_start(&mut room, turn)?
+        } else if self.socket.get_received_length() >= limits.input_bytes {
+            // A client that is blocked in its own write would otherwise wait forever.
+            self.is_stalled = true;
+            return Ok(Progress::Waiting);
+        } else if !self.socket.can_receive_ahead() || self.receive_ahead(&mut room, turn.grant)? {
+            let is_runnable = self.socket.can_receive_ahead();
+            return Ok(if is_runnable { Progress::Runnable } else { Progress::Waiting });
+        } else {
+            StopReason::GrantUsed
+        };
+        if self.pipeline.is_oldest_multi_key_read() {
+            self.pipeline.read_timer.start_once(room.started_at);
+        }
+        self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
+        self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
+        if self.receive_for_proof(&mut room, turn)?
+            || self.can_continue(stop_reason, &room, free_bytes)
+        {
+            return Ok(Progress::Runnable);
+        }
+        if stop_reason == StopReason::GrantUsed {
+            let awaits_proof = room.refused_lane.is_some_and(|lane| is_admitted[lane as usize]);
+            if awaits_proof {
+                return Ok(Progress::Polling);
+            } else if !self.is_running()
+                && let Some(progress) = self.find_missing_grant(&room, turn.grant)
+            {
+                return Ok(progress);
+            }
+        }
+        Ok(if self.is_input_held_back() { Progress::Polling } else { Progress::Waiting })
+    }
+
+    /// Sends the unsent replies, and those that are complete.
+    fn flush_replies(&mut self, turn: &mut Turn<'_>) -> io::Result<()> {
+        let unsent_length = self.socket.get_unsent_length();
+        self.socket.flush()?;
+        if unsent_length == 0 || self.socket.get_unsent_length() < unsent_length {
+            self.progressed_at = turn.step.now;
+        }
+        self.is_stalled = false;
+        self.send_replies(turn.buffer)
+    }
+
+    /// Returns whether the kernel has input that waits behind a long write.
+    fn is_input_held_back(&self) -> bool {
+        self.is_backlogged && self.pipeline.has_long_write() && self.socket.can_receive_ahead()
+    }
+
+    /// Receives such input, and returns `true`, if that is needed and allowed. A long write continues only while its
+    /// client is connected, and the end of the stream arrives only after all other input.
+    fn receive_for_proof(&mut self, room: &mut Room, turn: &Turn<'_>) -> io::Result<bool> {
+        Ok(self.is_input_held_back()
+            && self.liveness.is_proof_expiring(turn.step.now)
+            && self.get_used_bytes() < turn.grant.allowed_bytes
+            && self.socket.get_received_length() < self.pipeline.get_limits().input_bytes
+            && self.receive_ahead(room, turn.grant)?)
+    }
+
+    /// Returns whether another turn would advance at once. This one began with `initial_bytes` of `room`.
+    fn can_continue(&self, stop_reason: StopReason, room: &Room, initial_bytes: usize) -> bool {
+        self.pipeline.is_closed()
+            || match stop_reason {
+                StopReason::WindowFull => self.pipeline.is_below_limits(),
+                // The commands behind an exempt read need a turn of their own, also after its failure.
+                StopReason::GrantUsed => {
+                    room.free_bytes < initial_bytes
+                        || (room.is_exempt && !self.pipeline.has_waiting_read())
+                }
+                _ => self.socket.is_readable(),
+            }
+    }
+
+    /// Returns what the next command needs beyond `grant`, unless it waits for its client. No operation is running.
+    fn find_missing_grant(&mut self, room: &Room, grant: Grant) -> Option<Progress> {
+        if let Some(lane) = (grant.window == 0).then_some(Lane::Read).or(room.refused_lane) {
+            return Some(Progress::NotAdmitted(lane));
+        }
+        self.is_stalled = self.socket.get_unsent_length() > 0;
+        if !grant.can_run_large_read && self.pipeline.is_next_key_queued() {
+            return Some(Progress::Polling);
+        }
+        (!self.is_stalled && self.needs_exemption(grant)).then_some(Progress::NotExempt)
+    }
+
+    /// Returns the size of the incomplete and the unsent replies if it exceeds `grant`, and otherwise 0.
+    #[inline]
+    pub(crate) fn get_oversized_reply_bytes(&self, grant: Grant) -> usize {
+        let length = self.pipeline.get_incomplete_reply_length() + self.socket.get_unsent_length();
+        if length > grant.allowed_bytes.max(MIN_GRANTED_BYTES) { length } else { 0 }
+    }
+
+    #[inline]
+    fn needs_exemption(&self, grant: Grant) -> bool {
+        self.get_oversized_reply_bytes(grant) > 0
+            && !grant.is_exempt
+            && !self.pipeline.has_expired_input()
+    }
+
+    fn create_room(&self, turn: &Turn<'_>) -> Room {
+        let is_idle = !self.is_running() && self.socket.get_unsent_length() == 0;
+        let min_bytes = match (is_idle, turn.grant.window) {
+            (false, _) => 0,
+            (true, 0) => MIN_LOCAL_BYTES,
+            (true, _) if self.needs_exemption(turn.grant) => 0,
+            (true, _) => MIN_GRANTED_BYTES,
+        };
+        let mut free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_used_bytes());
+        let is_exempt = is_idle && turn.grant.is_exempt && self.pipeline.has_waiting_read();
+        if is_exempt {
+            let max_bytes = turn.shared.options.max_buffered_bytes_per_thread;
+            free_bytes = free_bytes.max(max_bytes / EXEMPT_GRANTS_PER_BOUND);
+        }
+        Room {
+            started_at: self.timer.get_start(turn.observed_at),
+            refused_lane: None,
+            free_bytes: free_bytes.max(min_bytes),
+            shortens_page: is_idle,
+            is_exempt,
+        }
+    }
+
+    fn receive_and_start(
+        &mut self,
+        room: &mut Room,
+        turn: &mut Turn<'_>,
+    ) -> io::Result<StopReason> {
+        let mut stop_reason = self.start_commands(room, turn);
+        if stop_reason == StopReason::IncompleteInput && self.socket.is_readable() {
+            stop_reason = match self.receive_input(room, turn)? {
+                true => self.start_commands(room, turn),
+                false => StopReason::GrantUsed,
+            };
+        }
+        // The replies that needed no operation.
+        self.send_replies(turn.buffer)?;
+        if stop_reason == StopReason::IncompleteInput && self.socket.is_at_end() {
+            self.pipeline.close();
+        }
+        Ok(stop_reason)
+    }
+
+    /// Receives once, and returns `true`, if `room` allows the input buffer to grow. A connection
+    /// that is not admitted receives only into a buffer of the initial size.
+    fn receive_input(&mut self, room: &mut Room, turn: &Turn<'_>) -> io::Result<bool> {
+        let is_small = self.socket.get_input().len() < MIN_LOCAL_BYTES;
+        if room.free_bytes == 0 || (turn.grant.window == 0 && !is_small) {
+            return Ok(false);
+        }
+        let capacity_bytes = self.socket.get_capacity_bytes();
+        let can_grow = self.is_streaming && room.free_bytes > 4 * STREAMING_INPUT_BYTES;
+        if can_grow {
+            self.socket.reserve_input(STREAMING_INPUT_BYTES);
+        }
+        self.receive_once()?;
+        self.is_streaming = self.socket.is_readable();
+        if can_grow || !is_small {
+            room.take_bytes(self.socket.get_capacity_bytes().saturating_sub(capacity_bytes));
+        }
+        Ok(true)
+    }
+
+    /// As [`Connection::receive_input`], for commands that cannot start yet.
+    fn receive_ahead(&mut self, room: &mut Room, grant: Grant) -> io::Result<bool> {
+        let received_length = self.socket.get_received_length();
+        if room.free_bytes == 0 || (grant.window == 0 && received_length >= MIN_LOCAL_BYTES) {
+            return Ok(false);
+        }
+        let max_length = (self.pipeline.get_limits().input_bytes - received_length)
+            .min(room.free_bytes)
+            .min(MAX_AHEAD_BYTES_PER_TURN);
+        let length = self.socket.receive_ahead(max_length)?;
+        self.liveness.record_receive(length);
+        room.take_bytes(length);
+        Ok(true)
+    }
+
+    pub(super) fn receive_once(&mut self) -> io::Result<()> {
+        self.liveness.record_receive(self.socket.receive()?);
+        Ok(())
+    }
+
+    fn start_commands(&mut self, room: &mut Room, turn: &mut Turn<'_>) -> StopReason {
+        let mut input = self.socket.get_input();
+        let stop_reason = self.pipeline.start_commands(&mut input, room, turn);
+        let consumed_length = self.socket.get_input().len() - input.len();
+        self.socket.consume_input(consumed_length);
+        if consumed_length > 0 && self.pipeline.scheduler.get_operation_count() == 0 {
+            // Commands without an operation have finished already.
+            self.timer.advance_start(turn.observed_at);
+        }
+        stop_reason
+    }
+
+    fn send_replies(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let has_unread_commands = self.socket.get_received_length() > 0
+            || (self.socket.is_readable() && !self.socket.has_hangup());
+        loop {
+            buffer.clear();
+            self.pipeline.encode_replies(buffer, SEND_CHUNK_BYTES, has_unread_commands);
+            self.socket.send(buffer)?;
+            if buffer.len() < SEND_CHUNK_BYTES {
+                return Ok(());
+            }
+        }
+    }
+}

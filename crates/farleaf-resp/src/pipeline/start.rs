@@ -1,0 +1,335 @@
+//! Starts the commands in the input of a connection, as far as the grant of its turn allows.
+
+use std::time::Instant;
+
+use farleaf::{Error, Request};
+
+use super::Pipeline;
+use crate::admission::{Grant, Lane, MAX_WINDOW};
+use crate::commands::{Command, KeyCommand, KeysCommand, LocalCommand, RangeCommand, Refusal};
+use crate::encoder::Encoder;
+use crate::metrics::Counters;
+use crate::range_requests::parse_range_command;
+use crate::reply_format::{ReplyPlan, Source};
+use crate::requests::{check_key, create_key_request, parse_single_key};
+use crate::scheduler::Step;
+use crate::shared::Shared;
+use crate::transaction::Transaction;
+
+/// A range operation or a batch counts as this many point operations, since its result can be far larger.
+const RANGE_WEIGHT: usize = 32;
+/// Expired commands need no grant. With a whole window per turn, those of a few hundred connections would
+/// delay the worker and all other replies beyond the timeout.
+const MAX_EXPIRED_PER_TURN: usize = 128;
+
+/// What a connection needs from its event loop for one turn.
+pub(crate) struct Turn<'a> {
+    pub(crate) shared: &'a Shared,
+    /// The events before this time have been handled.
+    pub(crate) observed_at: Instant,
+    pub(crate) grant: Grant,
+    pub(crate) counters: &'a mut Counters,
+    pub(crate) step: &'a mut Step,
+    /// A buffer that all connections of the thread share.
+    pub(crate) buffer: &'a mut Vec<u8>,
+}
+
+/// Why [`Pipeline::start_commands`] returned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StopReason {
+    IncompleteInput,
+    /// The connection has reached one of its own limits.
+    WindowFull,
+    /// The next command needs more than the grant of the turn.
+    GrantUsed,
+    Closed,
+}
+
+/// What the commands of one turn may still take.
+pub(crate) struct Room {
+    /// When their timeouts began.
+    pub(crate) started_at: Instant,
+    /// The lane of the next command, if that is a write which the grant does not allow.
+    pub(crate) refused_lane: Option<Lane>,
+    /// The last command may exceed this memory.
+    pub(crate) free_bytes: usize,
+    /// Whether a page that does not fit is shortened, because waiting would free no memory.
+    pub(crate) shortens_page: bool,
+    /// Whether the memory is for the oldest command only, which has the exemption.
+    pub(crate) is_exempt: bool,
+}
+
+impl Room {
+    #[inline]
+    pub(crate) fn take_bytes(&mut self, byte_count: usize) {
+        self.free_bytes = self.free_bytes.saturating_sub(byte_count);
+    }
+}
+
+impl Pipeline {
+    /// Starts commands from `input`, and removes them from it.
+    pub(crate) fn start_commands(
+        &mut self,
+        input: &mut &[u8],
+        room: &mut Room,
+        turn: &mut Turn<'_>,
+    ) -> StopReason {
+        if self.scheduler.has_deferred_lookup() && !self.resume_lookups(room, turn) {
+            return StopReason::GrantUsed;
+        }
+        // Empty requests and keys take no room among the replies, and must not extend the turn.
+        for _ in 0..if self.has_expired_input() { MAX_EXPIRED_PER_TURN } else { MAX_WINDOW } {
+            if self.is_closed() {
+                return StopReason::Closed;
+            }
+            if !self.is_below_limits() {
+                break;
+            }
+            let length = match self.parser.parse(input, self.get_limits().request_bytes) {
+                Ok(Some(length)) => length,
+                Ok(None) => return StopReason::IncompleteInput,
+                Err(error) => {
+                    let code = if self.is_authenticated() { "ERR" } else { "NOAUTH" };
+                    self.push_error(format_args!("{code} Protocol error: {error}"), turn.buffer);
+                    self.close();
+                    return StopReason::Closed;
+                }
+            };
+            if room.free_bytes == 0
+                || (room.is_exempt && !self.has_waiting_read())
+                || (!turn.grant.can_run_large_read && self.is_next_key_queued())
+            {
+                return StopReason::GrantUsed;
+            }
+            if self.is_idle() {
+                self.burst_length = 0;
+            }
+            match self.start_operation(input, room, turn) {
+                Ok(true) => {}
+                Ok(false) => return StopReason::GrantUsed,
+                Err(refusal) => {
+                    // Such a client would take each later reply for that of another command.
+                    self.is_closed |= matches!(
+                        refusal,
+                        Refusal::ReplySuppression | Refusal::DiscardedTransaction
+                    );
+                    let refusal = self.session.record_refusal(refusal);
+                    self.push_error(refusal, turn.buffer);
+                    room.take_bytes(turn.buffer.len());
+                }
+            }
+            if self.remaining_keys.is_none() {
+                self.parser.reset();
+                *input = &input[length..];
+                self.expired_length = self.expired_length.saturating_sub(length);
+                self.burst_length += length;
+                turn.counters.command_count += 1;
+            }
+        }
+        StopReason::WindowFull
+    }
+
+    /// Runs the deferred lookups again, or fails them if they have expired. Returns whether none is left.
+    #[cold]
+    fn resume_lookups(&mut self, room: &mut Room, turn: &mut Turn<'_>) -> bool {
+        if let Some(cause) = self.lookup_expiry_cause.take() {
+            self.scheduler.fail_deferred_lookups(cause, turn.step);
+        } else if turn.grant.window > 0 {
+            let started_at = self.read_timer.limit_start(room.started_at);
+            room.take_bytes(self.scheduler.resume_lookups(room.free_bytes, started_at, turn.step));
+        }
+        !self.scheduler.has_deferred_lookup()
+    }
+
+    /// Starts the parsed command at the start of `input`, or its next key. Returns `false` if the
+    /// grant does not allow that.
+    #[inline]
+    fn start_operation(
+        &mut self,
+        input: &[u8],
+        room: &mut Room,
+        turn: &mut Turn<'_>,
+    ) -> Result<bool, Refusal> {
+        if let Some((command, index)) = self.remaining_keys {
+            return Ok(self.start_key(command, index, input, room, turn));
+        }
+        let arguments = self.parser.get_arguments(input);
+        if arguments.len() == 0 {
+            return Ok(true);
+        }
+        let command = self.session.admit_command(arguments)?;
+        let is_exec =
+            command == Command::Local(LocalCommand::Exec) && self.session.is_in_transaction();
+        let is_queued = self.session.queues_command(command);
+        let (mut request, source) = match command {
+            _ if is_queued => return self.queue_command(command, input, room, turn),
+            Command::Local(command) if !is_exec => {
+                turn.buffer.clear();
+                self.session.run_command(command, arguments, turn.shared, turn.buffer)?;
+                self.replies.push_literal(turn.buffer);
+                room.take_bytes(turn.buffer.len());
+                self.is_closed |= command == LocalCommand::Quit;
+                return Ok(true);
+            }
+            _ if !self.has_window(command, turn.grant, room) => return Ok(false),
+            _ if self.get_pending_count() >= turn.grant.command_limit
+                && !self.has_expired_input() =>
+            {
+                return Ok(false);
+            }
+            Command::Key(command) => parse_single_key(command, arguments)?,
+            Command::Keys(command) => {
+                // A refused command changes nothing, so every key is checked before one runs.
+                arguments.iter_from(1).try_for_each(|key| check_key(key).map(drop))?;
+                self.replies
+                    .push_source(Source::Keys(command, arguments.len() - 1), self.session.protocol);
+                self.remaining_keys = Some((command, 1));
+                return Ok(true);
+            }
+            _ if self.scheduler.get_range_count() >= (turn.grant.window / RANGE_WEIGHT).max(2) => {
+                return Ok(false);
+            }
+            Command::Range(command) => match parse_range_command(command, arguments)? {
+                (request, Some(plan)) => (request, self.replies.push_plan(plan)),
+                (request, None) => {
+                    if request.is_delete() {
+                        self.session.log_range_delete(arguments);
+                    }
+                    (request, Source::Operation)
+                }
+            },
+            Command::Snapshot => match self.session.snapshots.parse_command(arguments)? {
+                Some(request) => (request, Source::Operation),
+                None => {
+                    self.replies.push_literal(b"+OK\r\n");
+                    return Ok(true);
+                }
+            },
+            Command::Batch(_) => {
+                let mut transaction = Transaction::default();
+                transaction.add_command(command, arguments)?;
+                self.start_batch(transaction, false)
+            }
+            Command::Local(_) => {
+                let transaction = self.session.take_transaction()?;
+                self.start_batch(*transaction, true)
+            }
+        };
+        let mut reserved_bytes = self.estimate.get_reservation(&request);
+        let read =
+            if let Request::AtSnapshot(_, read) = &mut request { read } else { &mut request };
+        if let Request::Scan { limit, .. } = read
+            && reserved_bytes > room.free_bytes
+            && !self.has_expired_input()
+        {
+            if !room.shortens_page {
+                return Ok(false);
+            }
+            reserved_bytes = room.free_bytes;
+            *limit = self.estimate.get_page_limit(reserved_bytes).min(*limit);
+        }
+        self.replies.push_source(source, self.session.protocol);
+        self.push_request(reserved_bytes, request, room, turn);
+        Ok(true)
+    }
+
+    /// Starts the operation for argument `index` of `command`, and returns `true`, if the grant allows that.
+    fn start_key(
+        &mut self,
+        command: KeysCommand,
+        index: usize,
+        input: &[u8],
+        room: &mut Room,
+        turn: &mut Turn<'_>,
+    ) -> bool {
+        if !self.has_window(Command::Keys(command), turn.grant, room) {
+            return false;
+        }
+        let arguments = self.parser.get_arguments(input);
+        let request = create_key_request(command, arguments.get(index));
+        let later_count = arguments.len() - 1 - index;
+        self.remaining_keys = (later_count > 0).then_some((command, index + 1));
+        self.push_request(self.estimate.get_reservation(&request), request, room, turn);
+        // That failure decides the reply, which one for each other key would delay.
+        if self.has_expired_input() && self.remaining_keys.take().is_some() {
+            self.replies.truncate_keys(index);
+            turn.counters.expired_count += later_count as u64;
+        }
+        true
+    }
+
+    fn start_batch(&mut self, transaction: Transaction, is_array: bool) -> (Request, Source) {
+        let (request, reply) = transaction.finish(is_array);
+        (request, self.replies.push_plan(ReplyPlan::Batch(reply)))
+    }
+
+    /// As [`Pipeline::start_operation`], for a command between `MULTI` and `EXEC`. It takes memory like an operation.
+    fn queue_command(
+        &mut self,
+        command: Command,
+        input: &[u8],
+        room: &mut Room,
+        turn: &mut Turn<'_>,
+    ) -> Result<bool, Refusal> {
+        if self.has_expired_input() {
+            return Err(Refusal::Expired(Error::NotApplied(self.expiry_cause)));
+        } else if turn.grant.window == 0 {
+            return Ok(false);
+        }
+        let (arguments, earlier_bytes) =
+            (self.parser.get_arguments(input), self.session.get_queued_bytes());
+        turn.buffer.clear();
+        self.session.queue_command(command, arguments, turn.shared, turn.buffer)?;
+        self.replies.push_literal(turn.buffer);
+        room.take_bytes(self.session.get_queued_bytes() - earlier_bytes);
+        Ok(true)
+    }
+
+    /// Returns whether `grant` allows a further operation of `command`, or that fails without running.
+    #[inline]
+    fn has_window(&self, command: Command, grant: Grant, room: &mut Room) -> bool {
+        let lane = match command {
+            Command::Key(KeyCommand::GetDelete)
+            | Command::Keys(KeysCommand::Delete)
+            | Command::Range(RangeCommand::Delete) => Some(Lane::Delete),
+            Command::Key(KeyCommand::Get | KeyCommand::Describe(_))
+            | Command::Keys(_)
+            | Command::Snapshot
+            | Command::Range(_) => None,
+            _ => Some(Lane::Write),
+        };
+        room.refused_lane = lane.filter(|&lane| !grant.is_admitted[lane as usize]);
+        self.has_expired_input()
+            || (self.scheduler.get_operation_count() < grant.window && room.refused_lane.is_none())
+    }
+
+    #[inline]
+    fn push_request(
+        &mut self,
+        reserved_bytes: usize,
+        request: Request,
+        room: &mut Room,
+        turn: &mut Turn<'_>,
+    ) {
+        let earlier_bytes = self.scheduler.get_reserved_bytes();
+        if self.has_expired_input() {
+            self.scheduler.push_failure(Error::NotApplied(self.expiry_cause), turn.step.now);
+            turn.counters.expired_count += 1;
+        } else {
+            let started_at = match self.replies.get_reply_count() {
+                1 => self.read_timer.limit_start(room.started_at),
+                _ => room.started_at,
+            };
+            self.scheduler.push_request(request, reserved_bytes, started_at, turn.step);
+        }
+        room.take_bytes(self.scheduler.get_reserved_bytes() - earlier_bytes);
+        room.shortens_page = false;
+    }
+
+    #[cold]
+    fn push_error(&mut self, message: impl std::fmt::Display, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        Encoder { bytes: buffer, protocol: self.session.protocol }.write_error(message);
+        self.replies.push_literal(buffer);
+    }
+}
