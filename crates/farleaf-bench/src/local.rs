@@ -181,8 +181,7 @@ impl LocalArguments {
         let (clients, resp_servers) =
             (fleet.list_process_ids(), deployment.list_process_ids("resp"));
         if self.run.driver == DriverName::Client || !resp_servers.is_empty() {
-            // A busy RESP server would otherwise delay each command and each reply by the rest of its slice.
-            affinity::shorten_time_slices(&clients, !resp_servers.is_empty())?;
+            affinity::shorten_time_slices(&[&clients[..], &resp_servers].concat())?;
         }
         affinity::pin_processes(&clients, &resp_servers, plan.thread_count as usize, &servers)
     }

@@ -49,13 +49,12 @@ pub(super) fn pin_processes(
     })
 }
 
-/// Gives the threads of processes that share their cores short time slices. With `can_preempt`, such a thread
-/// runs as soon as it wakes up beside one with the default slice. Linux ignores the slice before version 6.12.
-pub(super) fn shorten_time_slices(process_ids: &[u32], can_preempt: bool) -> Result<()> {
-    let policy = if can_preempt { libc::SCHED_OTHER } else { libc::SCHED_BATCH };
+/// Makes the threads of processes that share their cores in pairs take short turns, and not preempt each
+/// other when they wake up. Linux ignores the time slice before version 6.12.
+pub(super) fn shorten_time_slices(process_ids: &[u32]) -> Result<()> {
     for &process_id in process_ids {
         for id in list_threads(process_id)?.into_iter().filter_map(|thread| thread.id) {
-            set_policy(id, policy)
+            set_batch_policy(id)
                 .with_context(|| format!("cannot set the time slice of process {process_id}"))?;
         }
     }
@@ -63,10 +62,10 @@ pub(super) fn shorten_time_slices(process_ids: &[u32], can_preempt: bool) -> Res
 }
 
 #[allow(unsafe_code)]
-fn set_policy(thread_id: Pid, policy: libc::c_int) -> io::Result<()> {
+fn set_batch_policy(thread_id: Pid) -> io::Result<()> {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: policy as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
         sched_flags: 0,
         sched_nice: getpriority_process(None)?,
         sched_priority: 0,
@@ -177,7 +176,7 @@ mod tests {
         let mut command = Command::new("sleep");
         command.arg("60");
         let process = Process::spawn(command).unwrap();
-        shorten_time_slices(&[process.get_id()], false).unwrap();
+        shorten_time_slices(&[process.get_id()]).unwrap();
         let status = fs::read_to_string(format!("/proc/{}/stat", process.get_id())).unwrap();
         assert_eq!(status.split(' ').nth(40), Some(&*libc::SCHED_BATCH.to_string()));
     }
