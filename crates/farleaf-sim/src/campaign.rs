@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -11,11 +10,11 @@ use farleaf_fabric::SeededBug;
 
 use crate::run::{RunReport, run_seed};
 
-/// A range of seeds to run.
+/// A sequence of seeds to run.
 #[derive(Clone, Debug)]
-pub struct Campaign {
+pub struct Campaign<Seeds> {
     /// The seeds.
-    pub seeds: Range<u64>,
+    pub seeds: Seeds,
     /// The number of threads.
     pub thread_count: usize,
     /// No further seed starts after this many failures.
@@ -52,7 +51,7 @@ pub struct Summary {
     pub coverage: BTreeMap<&'static str, u64>,
 }
 
-impl Campaign {
+impl<Seeds: Iterator<Item = u64> + Clone + Send + Sync> Campaign<Seeds> {
     /// Runs the seeds.
     pub fn run(&self) -> Summary {
         let state = Mutex::new((self.seeds.clone(), Summary::default()));
@@ -74,10 +73,11 @@ impl Campaign {
     }
 
     fn try_seed(&self, seed: u64) -> Result<RunReport, Failure> {
-        catch_unwind(|| run_seed(seed, self.seeded_bug)).map_err(|payload| {
+        let seeded_bug = self.seeded_bug;
+        catch_unwind(|| run_seed(seed, seeded_bug)).map_err(|payload| {
             let literal = payload.downcast_ref::<&str>().copied();
             let message = payload.downcast_ref::<String>().map(String::as_str).or(literal);
-            let bug_option = self.seeded_bug.map(|bug| format!(" --bug {}", bug.0));
+            let bug_option = seeded_bug.map(|bug| format!(" --bug {}", bug.0));
             Failure {
                 replay_command: format!(
                     "cargo run -p farleaf-sim -- --seed {seed}{}",

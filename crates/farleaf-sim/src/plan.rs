@@ -42,6 +42,13 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Returns the plan of `seed`, and the generator that draws the rest of its run.
+    pub fn from_seed(seed: u64) -> (Self, Rng) {
+        // Consecutive seeds of this generator start with similar outputs.
+        let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
+        (Self::generate(&mut random), random)
+    }
+
     /// Draws a plan.
     pub fn generate(random: &mut Rng) -> Self {
         let defaults = NetworkOptions::default();

@@ -76,9 +76,7 @@ pub struct RunReport {
 ///
 /// If a promise is broken.
 pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
-    // Consecutive seeds of this generator start with similar outputs.
-    let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
-    let mut plan = Plan::generate(&mut random);
+    let (mut plan, mut random) = Plan::from_seed(seed);
     plan.cluster.network.seeded_bug = seeded_bug;
     let atomic_shape = AtomicShape::generate(
         &mut Rng::with_seed(!random.get_seed()),

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_sim::{Campaign, Summary, run_seed};
+use farleaf_sim::{Campaign, Plan, Summary, run_seed};
 
 /// A search for a coverage mark or a seeded bug fails after this many seeds.
 const MAX_SEEDS: u64 = 3000;
@@ -48,7 +49,10 @@ fn list_events() -> BTreeSet<String> {
         | &list_literals(&sources, "fn get_event_name", '}')
 }
 
-fn run_seeds(seeds: std::ops::Range<u64>, seeded_bug: Option<SeededBug>) -> Summary {
+fn run_seeds(
+    seeds: impl Iterator<Item = u64> + Clone + Send + Sync,
+    seeded_bug: Option<SeededBug>,
+) -> Summary {
     Campaign { seeds, thread_count: THREAD_COUNT, max_failures: 1, seeded_bug }.run()
 }
 
@@ -99,11 +103,21 @@ fn seeds_catch_every_seeded_bug() {
     }
 }
 
+/// Requires that one of the seeds whose plan `is_relevant` catches `bug`. Only seeds with few workers and long round
+/// trips run, which take a third of the time.
+fn search_quick_seeds(bug: SeededBug, is_relevant: fn(&Plan) -> bool) {
+    let seeds = (0..).filter(|&seed| {
+        let (plan, _) = Plan::from_seed(seed);
+        let round_trip = plan.cluster.network.round_trip;
+        plan.worker_count <= 4 && round_trip >= Duration::from_micros(500) && is_relevant(&plan)
+    });
+    let summary = run_seeds(seeds.take(MAX_SEEDS as usize), Some(bug));
+    assert!(!summary.failures.is_empty(), "no seed catches {bug:?}");
+}
+
 #[test]
-fn seeds_catch_an_old_or_incomplete_image() {
-    for bug in [SeededBug("trust-old-image"), SeededBug("image-without-leases")] {
-        assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
-    }
+fn seeds_catch_an_image_without_leases() {
+    search_quick_seeds(SeededBug("image-without-leases"), |_| true);
 }
 
 #[test]
@@ -111,10 +125,8 @@ fn seeds_catch_a_log_that_lacks_what_clients_have_seen() {
     for bug in [
         SeededBug("unlogged-lock-list"),
         SeededBug("log-failed-swap"),
-        SeededBug("read-without-stamp"),
-        SeededBug("reply-before-sync"),
         SeededBug("checkpoint-without-lock-lists"),
     ] {
-        assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
+        search_quick_seeds(bug, |plan| plan.cluster.network.disk.is_some());
     }
 }

@@ -128,6 +128,42 @@ fn no_answer_of_a_holder_precedes_the_sync_of_its_commit() {
     }
 }
 
+/// One disk stalls at some time during a put, and another worker then reads its key. That server loses power, and
+/// another one its data. Returns in how many runs the put was acknowledged or read, and is gone.
+fn count_lost_puts(seeded_bug: Option<SeededBug>) -> usize {
+    let is_lost = |&(index, distance, step): &(usize, usize, u32)| {
+        let mut cluster = create_cluster(1, SLOW_DISK, seeded_bug);
+        let (workers, servers) = (cluster.connect_workers(2), cluster.get_servers());
+        cluster.execute(workers[0], create_put(b"key", b"old")).unwrap();
+        get_value(&mut cluster, workers[1], b"key");
+        cluster.run_for(10 * SYNC_TIME);
+        cluster.submit(workers[0], create_put(b"key", b"new"));
+        cluster.run_for(step * SYNC_TIME / 2);
+        cluster.network.set_disk_stalled(servers[index], true);
+        cluster.run_for(4 * SYNC_TIME);
+        cluster.submit(workers[1], Request::Get(b"key"[..].into()));
+        cluster.run_for(SYNC_TIME);
+        let was_seen = cluster.take_completions().any(|it| match it.result {
+            Ok(Response::Value(value)) => value.as_deref() == Some(b"new"),
+            result => result.is_ok(),
+        });
+        cycle_power(&mut cluster, servers[index]);
+        cluster.network.restart_server(servers[(index + distance) % 4]);
+        was_seen && get_value(&mut cluster, workers[1], b"key").unwrap()[..] != b"new"[..]
+    };
+    let pairs = (0..4).flat_map(|index| (1..4).map(move |distance| (index, distance)));
+    let runs = pairs.flat_map(|(index, distance)| (0..8).map(move |step| (index, distance, step)));
+    runs.filter(is_lost).count()
+}
+
+#[test]
+fn no_put_is_acknowledged_or_read_before_its_sync() {
+    assert_eq!(count_lost_puts(None), 0);
+    for bug in [SeededBug("reply-before-sync"), SeededBug("read-without-stamp")] {
+        assert!(count_lost_puts(Some(bug)) > 0, "{bug:?}");
+    }
+}
+
 #[test]
 fn all_servers_may_lose_power_repeatedly_while_they_copy_the_shards_of_a_lost_one() {
     for seed in 0..6 {
