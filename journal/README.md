@@ -19,6 +19,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A write to a cold leaf changes one block](cold-writes.md)
 - [Congestion control for full links](congestion.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
+- [Counting and retention](counting.md)
 - [CPU per operation](cpu-per-operation.md)
 - [Crashes in `chaos` and the audit](crash-faults.md)
 - [Directories: the block of any key](directories.md)
@@ -33,6 +34,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The processor time of a holder](holder-cost.md)
 - [Hot leaves](hot-leaves.md)
 - [Which worker holds a hot range](hot-range-ownership.md)
+- [Idempotency keys](idempotency-keys.md)
 - [The image: a log ring and shadow-paged checkpoints in one file](image-file.md)
 - [Measuring `Client` and RESP on shared cores](interfaces.md)
 - [200 compute servers, 3 billion entries and 1,000 machines](large-clusters.md)
@@ -74,6 +76,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Design review](review.md)
 - [Rounds, busy polling and the placement of processes](rounds.md)
 - [`restore` damaged newer data, and `dump` destroyed backups](safe-backups.md)
+- [The cursor of SCAN](scan-cursor.md)
 - [One lease per epoch, and one recovery path](sessions.md)
 - [One recoverer settles an ended lease](settlement.md)
 - [Costs in the simulator](simulated-costs.md)

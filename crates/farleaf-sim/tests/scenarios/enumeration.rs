@@ -176,3 +176,29 @@ fn a_listing_misses_no_key_after_the_leaf_of_its_cursor_is_reused() {
     }
     cluster.finish();
 }
+
+#[test]
+fn a_count_and_a_listing_outlive_a_memory_server() {
+    for verb_count in [5, 200, 600] {
+        let mut cluster = Cluster::new(1, create_options(Some(8), 8));
+        let worker = cluster.connect_worker();
+        load_entries(&mut cluster, worker, 0..3000);
+        let requests = [
+            Request::Count { range: ALL_KEYS, exact_limit: u64::MAX },
+            Request::ListKeys { range: ALL_KEYS, cursor: 0, min_count: 4000 },
+        ];
+        let [count, listing] = requests.map(|request| cluster.submit(worker, request));
+        cluster.run_verbs(worker, verb_count);
+        assert!(cluster.is_pending(count) && cluster.is_pending(listing));
+        cluster.network.crash_server(cluster.get_servers()[1]);
+        let expected = Response::Count { count: 3000, is_exact: true };
+        assert_eq!(cluster.wait_for_completion(count).result, Ok(expected));
+        let result = cluster.wait_for_completion(listing).result;
+        let Ok(Response::Keys { keys, .. }) = result else {
+            panic!("{result:?} answers a listing")
+        };
+        assert!(
+            keys.len() > 1 && (0..).zip(keys.iter()).all(|(index, it)| *it.0 == *create_key(index))
+        );
+    }
+}

@@ -29,7 +29,8 @@ impl Enumerator {
     ) -> Result<Response, Error> {
         let (mut count, mut needs_estimate) = (0, exact_limit < u64::MAX);
         while let Some(whole) = span {
-            let (page, rest) = self.read_page(id, whole, true, SHORT_PAGE_ENTRIES).await?;
+            let limit = if count == 0 { SHORT_PAGE_ENTRIES } else { LONG_PAGE_ENTRIES };
+            let (page, rest) = self.read_page(id, whole, true, limit).await?;
             count += page.len() as u64;
             let Some(rest) = rest else { break };
             if mem::take(&mut needs_estimate) {

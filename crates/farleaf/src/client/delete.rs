@@ -15,9 +15,9 @@ impl Client {
     /// As [`Client::delete_range`], and divides a large range among the worker threads. That takes a
     /// few more round trips, and pays from about 100,000 entries on.
     pub async fn bulk_delete(&self, range: impl IntoKeyRange) -> Result<u64, Error> {
-        let mut deletes = RangeDeletes::start(self)?;
+        let mut deletes = Deletes::start(self)?;
         for parts in self.plan_rounds(range.into_key_range()).await {
-            deletes.delete_ranges(parts).await?;
+            deletes.run_requests(parts.into_iter().map(Request::DeleteRange).collect()).await?;
         }
         Ok(deletes.key_count)
     }
@@ -46,15 +46,15 @@ impl Client {
     }
 }
 
-/// One call that deletes several ranges.
-pub(super) struct RangeDeletes<'a> {
+/// One call that deletes several ranges or keys.
+pub(super) struct Deletes<'a> {
     pub(super) call: Call<&'a ThreadGroup>,
     thread_count: usize,
     /// The keys that it has deleted.
     pub(super) key_count: u64,
 }
 
-impl<'a> RangeDeletes<'a> {
+impl<'a> Deletes<'a> {
     pub(super) fn start(client: &'a Client) -> Result<Self, Error> {
         Ok(Self {
             call: client.start_call()?,
@@ -63,19 +63,19 @@ impl<'a> RangeDeletes<'a> {
         })
     }
 
-    /// Deletes `ranges` in parallel. Each thread takes consecutive ones, which may share their leaves.
-    pub(super) async fn delete_ranges(&mut self, ranges: Vec<KeyRange>) -> Result<(), Error> {
-        let groups = ranges.chunks(ranges.len().div_ceil(self.thread_count).max(1));
-        let replies = groups.enumerate().map(|(index, group)| {
-            self.call.submit_batch(index, group.iter().cloned().map(Request::DeleteRange).collect())
-        });
+    /// Runs `deletes` in parallel. Each thread takes consecutive ones, which may share their leaves.
+    pub(super) async fn run_requests(&mut self, deletes: Vec<Request>) -> Result<(), Error> {
+        let groups = deletes.chunks(deletes.len().div_ceil(self.thread_count).max(1));
+        let replies =
+            groups.enumerate().map(|(index, it)| self.call.submit_batch(index, it.to_vec()));
         let (replies, mut errors) = (join_all(replies).await, Vec::new());
         for outcome in
             replies.into_iter().flat_map(|it| it.unwrap_or_else(|error| vec![Err(error)]))
         {
             match outcome {
                 Ok(Response::Deleted(count)) => self.key_count += count,
-                Ok(_) => unreachable!("the response to a range delete is Response::Deleted"),
+                Ok(Response::Written { existed, .. }) => self.key_count += u64::from(existed),
+                Ok(response) => unreachable!("{response:?} answers no delete"),
                 Err(error) => errors.push(error),
             }
         }
@@ -86,6 +86,7 @@ impl<'a> RangeDeletes<'a> {
     /// Returns the error of the call after that of one request.
     pub(super) fn convert_error(&self, error: Error) -> Error {
         match error {
+            Error::OutcomeUnknown(cause) => Error::Incomplete(cause),
             _ if self.key_count == 0 => error,
             Error::NotApplied(cause) => Error::Incomplete(cause),
             Error::PoolFull => Error::Incomplete(Cause::PoolFull),

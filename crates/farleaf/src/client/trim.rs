@@ -1,19 +1,19 @@
 //! Retention: deletes the old entries of every group of keys, such as of every depot.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 
-use farleaf_tree::{Bytes, Error, KeyRange, MAX_KEY_BYTES, Request, Response};
+use farleaf_tree::{Bytes, Error, KeyRange, MAX_KEY_BYTES, Request, Response, Write};
 
 use super::Client;
 use super::calls::wait_for_outcome;
-use super::delete::RangeDeletes;
+use super::delete::Deletes;
 use crate::IntoKeyRange;
 use crate::keys::get_prefix_range;
 
-/// A page that looks for groups has this many entries for each group of the previous page.
-const ENTRIES_PER_GROUP: usize = 8;
-const MAX_PAGE_ENTRIES: usize = 4096;
-const MAX_PARALLEL_DELETES: usize = 1024;
+/// Pages grow while they hold several groups.
+const MIN_PAGE_ENTRIES: usize = 128;
+const MAX_PAGE_ENTRIES: usize = 8192;
+const MAX_PARALLEL_DELETES: usize = 4096;
 
 /// Where the name of a group ends, in the part of a key that follows the prefix of [`Client::trim`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,7 +41,7 @@ impl Client {
     /// Deletes each key that consists of `prefix`, the name of a group, and a rest that is in `expired`. Returns
     /// the number of those keys. A key without a whole name stays.
     ///
-    /// It finds the groups itself, and reads only their first entries. It is not atomic, and is safe to repeat or to
+    /// It finds the groups itself, and reads only the first entries of a large one. It is not atomic, and is safe to repeat or to
     /// run twice at once.
     ///
     /// ```
@@ -68,19 +68,20 @@ impl Client {
             rest: Some(get_prefix_range(prefix)),
             grouping,
             expired: expired.into_key_range(),
-            group_count: 1,
+            page_limit: MIN_PAGE_ENTRIES,
         };
         let max_count = MAX_PARALLEL_DELETES.min(self.0.threads.options.engine.max_pending);
-        let (mut deletes, mut ranges) = (RangeDeletes::start(self)?, Vec::new());
-        while let Some(request) = search.create_request() {
-            let reply = deletes.call.submit_batch(self.assign_thread(), vec![request]);
+        let (mut deletes, mut requests) = (Deletes::start(self)?, Vec::new());
+        while let Some(range) = search.rest.clone() {
+            let scan = Request::Scan { range, reverse: false, limit: search.page_limit };
+            let reply = deletes.call.submit_batch(self.assign_thread(), vec![scan]);
             let response = wait_for_outcome(reply).await.map_err(|it| deletes.convert_error(it))?;
-            search.add_expired_ranges(response, &mut ranges);
-            while ranges.len() >= max_count {
-                deletes.delete_ranges(ranges.drain(..max_count).collect()).await?;
+            search.add_deletes(response, &mut requests);
+            while requests.len() >= max_count {
+                deletes.run_requests(requests.drain(..max_count).collect()).await?;
             }
         }
-        deletes.delete_ranges(ranges).await?;
+        deletes.run_requests(requests).await?;
         Ok(deletes.key_count)
     }
 }
@@ -91,42 +92,45 @@ struct GroupSearch {
     rest: Option<KeyRange>,
     grouping: Grouping,
     expired: KeyRange,
-    /// The groups of the last page, and its keys without one.
-    group_count: usize,
+    page_limit: usize,
 }
 
 impl GroupSearch {
-    fn create_request(&self) -> Option<Request> {
-        let limit = (self.group_count * ENTRIES_PER_GROUP).min(MAX_PAGE_ENTRIES);
-        Some(Request::Scan { range: self.rest.clone()?, reverse: false, limit })
-    }
-
-    /// Advances past the groups in `response`, and adds their expired parts to `ranges`.
-    fn add_expired_ranges(&mut self, response: Response, ranges: &mut Vec<KeyRange>) {
+    /// Advances past the groups in `response`, and adds the deletes of their expired keys to `requests`.
+    ///
+    /// Range deletes in one leaf run one after another, and deletes of single keys share a commit. So only a
+    /// group whose expired keys continue beyond the page gets a range delete (journal/counting.md).
+    fn add_deletes(&mut self, response: Response, requests: &mut Vec<Request>) {
         let Response::Page { entries, is_last } = response else {
             unreachable!("the response to Request::Scan is Response::Page")
         };
-        let mut last_group = None;
-        self.group_count = 0;
+        let find_group = |key| self.grouping.find_group(key, self.prefix_length);
+        let [start, end] =
+            [&self.expired.start, &self.expired.end].map(|it| it.as_ref().map(|it| &it[..]));
+        let is_within = |bounds: (Bound<&[u8]>, _), key: &[u8], group: &[u8]| {
+            RangeBounds::<[u8]>::contains(&bounds, &key[group.len()..])
+        };
+        let last_key = entries.get_last_key().filter(|_| !is_last);
+        let last_group = last_key.and_then(find_group);
+        let open_group = last_group.filter(|group| {
+            last_key.is_some_and(|key| is_within((Bound::Unbounded, end), key, group))
+        });
         for (key, _) in entries.iter() {
-            let group = self.grouping.find_group(key, self.prefix_length);
-            if group.is_none() || group != last_group {
-                self.group_count += 1;
-                let range = group.map(|group| self.get_expired_range(group));
-                let may_have_entry = |range: &KeyRange| match &range.end {
-                    Bound::Included(end) => *key <= **end,
-                    Bound::Excluded(end) => *key < **end,
-                    Bound::Unbounded => true,
-                };
-                ranges.extend(range.filter(may_have_entry));
+            let group = find_group(key).filter(|&group| Some(group) != open_group);
+            if group.is_some_and(|group| is_within((start, end), key, group)) {
+                requests.push(Request::Write(Write::for_delete(Bytes::from_slice(key))));
             }
-            last_group = group;
         }
+        requests
+            .extend(open_group.map(|group| Request::DeleteRange(self.get_expired_range(group))));
+
+        let has_one_group = last_group.is_some_and(|group| entries.get_key(0).starts_with(group));
+        let page_limit = if has_one_group { self.page_limit / 2 } else { self.page_limit * 2 };
+        self.page_limit = page_limit.clamp(MIN_PAGE_ENTRIES, MAX_PAGE_ENTRIES);
         let start = match last_group.map(|group| get_prefix_range(group).end) {
-            _ if is_last => None,
             Some(Bound::Excluded(successor)) => Some(Bound::Included(successor)),
             Some(_) => None,
-            None => entries.get_last_key().map(|key| Bound::Excluded(Bytes::from_slice(key))),
+            None => last_key.map(|key| Bound::Excluded(Bytes::from_slice(key))),
         };
         self.rest = self.rest.take().zip(start).map(|(rest, start)| KeyRange { start, ..rest });
     }

@@ -31,7 +31,7 @@ fn trim_deletes_exactly_the_expired_keys_of_each_group() {
         // With the long start, some bounds exceed the largest key.
         let start = vec![0xff; [0, MAX_KEY_BYTES - 6][usize::from(round % 4 == 3)]];
         let keys =
-            BTreeSet::from_iter((0..500).map(|_| [start.clone(), generate_bytes(6)].concat()));
+            BTreeSet::from_iter((0..3000).map(|_| [start.clone(), generate_bytes(6)].concat()));
         let prefix = [start.clone(), generate_bytes(1)].concat();
         let (terminator, length) = ([vec![1], generate_bytes(1)].concat(), round % 5);
         let lower = [Bound::Unbounded, Bound::Included(generate_bytes(4))][round / 2 % 2].clone();
