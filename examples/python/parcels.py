@@ -1,106 +1,221 @@
-"""A small parcel API: record a scan, look one up, page the last ten minutes, trim old entries.
-
-A key is 18 big-endian bytes: the depot (2), the timestamp in microseconds (8) and the parcel id
-(8). The value is the status text. crates/farleaf/examples/parcels.rs uses the same bytes.
+"""A parcel service that stays consistent when it is killed at any moment.
 
     pip install redis
-    python parcels.py redis://127.0.0.1:7404
+    export FARLEAF_URL=redis://127.0.0.1:7404
+    echo "7 $(date +%s%6N) 41 250 arrived" | python parcels.py ingest
+    python parcels.py find 41
+
+Each key is one letter and big-endian integers. A time is in microseconds, and a depot has 2 bytes.
+crates/farleaf/examples/parcels.rs uses the same keys, so both programs can share a pool.
+
+    e depot time parcel             An event. Its value is the fee in cents and the status.
+    p parcel time depot             The same event, by parcel
+    o time-of-ingestion, an e key   An event that no consumer has handled: the outbox
+    i, the rest of an o key         The idempotency key of its consumer
+    n depot                         The number of events that consumers have handled
+
+Every command can be repeated after any error.
 """
 
 import argparse
 import os
 import struct
+import sys
 import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Self
 
 import redis
 
-MINUTE_US = 60_000_000
-RECENT_WINDOW_US = 10 * MINUTE_US
-KEY_FORMAT = struct.Struct(">HQQ")
+DEPOT_COUNT = 300
+RECENT_WINDOW_US = 600_000_000
+PAGE_LIMIT = 50
+EVENT_KEY = struct.Struct(">cHQQ")
+PARCEL_KEY = struct.Struct(">cQQH")
+TIME_PREFIX = struct.Struct(">cQ")
+COUNTER_KEY = struct.Struct(">cH")
+
+Entry = tuple[bytes, bytes]
 
 
-class ScanId(NamedTuple):
-    """The key of one scan of a parcel."""
+class Event(NamedTuple):
+    """One scan of a parcel, or one side of a correction."""
 
     depot: int
-    timestamp_us: int
-    parcel_id: int
-
-    def encode_key(self) -> bytes:
-        return KEY_FORMAT.pack(*self)
+    time_us: int
+    parcel: int
+    fee_cents: int
+    status: str
 
     @classmethod
-    def decode_key(cls, key: bytes) -> Self:
-        return cls(*KEY_FORMAT.unpack(key))
+    def parse_text(cls, text: str) -> Self:
+        depot, time_us, parcel, fee_cents, status = text.split()
+        if int(depot) not in range(DEPOT_COUNT):
+            raise ValueError(f"depot {depot} is not below {DEPOT_COUNT}")
+        return cls(int(depot), int(time_us), int(parcel), int(fee_cents), status)
+
+    @classmethod
+    def decode_entry(cls, key: bytes, value: bytes) -> Self:
+        if key.startswith(b"e"):
+            _, depot, time_us, parcel = EVENT_KEY.unpack(key)
+        else:
+            _, parcel, time_us, depot = PARCEL_KEY.unpack(key)
+        fee_cents, status = value.decode().split()
+        return cls(depot, time_us, parcel, int(fee_cents), status)
+
+    def encode_keys(self) -> tuple[bytes, bytes]:
+        """Return the key by depot and the key by parcel."""
+        return (
+            EVENT_KEY.pack(b"e", self.depot, self.time_us, self.parcel),
+            PARCEL_KEY.pack(b"p", self.parcel, self.time_us, self.depot),
+        )
+
+    def encode_value(self) -> bytes:
+        return f"{self.fee_cents} {self.status}".encode()
+
+    def __str__(self) -> str:
+        return " ".join(map(str, self))
 
 
-class Page(NamedTuple):
-    """Scans with their status. A page can be short, so only a `cursor` of None ends the list."""
-
-    scans: list[tuple[ScanId, str]]
-    cursor: bytes | None
+def get_time_us() -> int:
+    return time.time_ns() // 1000
 
 
-def encode_first_key(depot: int, timestamp_us: int) -> bytes:
-    """Return the lowest key of `depot` at `timestamp_us`."""
-    return ScanId(depot, timestamp_us, parcel_id=0).encode_key()
+def encode_period(depot: int, start_us: int, end_us: int) -> tuple[bytes, bytes]:
+    """Return the bounds of the events of `depot` from `start_us` to before `end_us`."""
+    start, end = (EVENT_KEY.pack(b"e", depot, time_us, 0) for time_us in (start_us, end_us))
+    return b"[" + start, b"(" + end
 
 
-class Parcels:
+class ParcelService:
     def __init__(self, client: redis.Redis) -> None:
         self.client = client
 
-    def record_scan(self, scan_id: ScanId, status: str) -> None:
-        """Record a scan. Repeating the call is harmless, so it can be retried after any error."""
-        self.client.set(scan_id.encode_key(), status)
+    def ingest_events(self, events: Sequence[Event]) -> bool:
+        """Store all of `events` atomically, unless one is stored. Return whether they were new."""
+        entries, outbox_prefix = {}, TIME_PREFIX.pack(b"o", get_time_us())
+        for event in events:
+            event_key, parcel_key = event.encode_keys()
+            for key in (event_key, parcel_key, outbox_prefix + event_key):
+                entries[key] = event.encode_value()
+        return bool(self.client.msetnx(entries))
 
-    def get_status(self, scan_id: ScanId) -> str | None:
-        status = self.client.get(scan_id.encode_key())
-        return status.decode() if isinstance(status, bytes) else None
-
-    def list_recent_scans(
-        self, depot: int, now_us: int, cursor: bytes | None = None, page_size: int = 50
-    ) -> Page:
-        """Return one page of the ten minutes of `depot` up to `now_us`, newest first.
-
-        `cursor` is that of the previous page.
-        """
-        lower_bound = b"[" + encode_first_key(depot, now_us - RECENT_WINDOW_US)
-        upper_bound = cursor or b"(" + encode_first_key(depot, now_us + 1)
-        next_cursor, fields = self.client.execute_command(
-            "RANGE", lower_bound, upper_bound, "REV", "LIMIT", page_size
+    def find_parcel(self, parcel: int) -> list[Event]:
+        """Return the events of `parcel`, oldest first."""
+        start, end = (
+            PARCEL_KEY.pack(b"p", parcel, 0, 0),
+            PARCEL_KEY.pack(b"p", parcel, 2**64 - 1, 0),
         )
-        entries = zip(fields[::2], fields[1::2], strict=True)
-        scans = [(ScanId.decode_key(key), status.decode()) for key, status in entries]
-        return Page(scans, next_cursor)
+        pages = self.read_pages(b"[" + start, b"(" + end)
+        return [Event.decode_entry(*entry) for page in pages for entry in page]
 
-    def trim_scans(self, depot: int, cutoff_us: int) -> int:
-        """Delete the scans of `depot` before `cutoff_us`, and return their number."""
-        lower_bound = b"[" + encode_first_key(depot, 0)
-        upper_bound = b"(" + encode_first_key(depot, cutoff_us)
-        return int(self.client.execute_command("DELRANGE", lower_bound, upper_bound))
+    def read_depot_page(self, depot: int) -> tuple[int, list[Event]]:
+        """Return the number of events of `depot` in the last ten minutes, and the newest ones."""
+        bounds = encode_period(depot, get_time_us() - RECENT_WINDOW_US, 2**64 - 1)
+        pipeline = self.client.pipeline(transaction=False)
+        pipeline.execute_command("COUNTRANGE", *bounds)
+        pipeline.execute_command("RANGE", *bounds, "REV", "LIMIT", PAGE_LIMIT)
+        count, (_, fields) = pipeline.execute()
+        return count, list(map(Event.decode_entry, fields[::2], fields[1::2]))
+
+    def export_bills(self, start_us: int, end_us: int) -> Counter[int]:
+        """Return the fees of each depot at one moment, so that no correction counts half."""
+        # The snapshot belongs to this connection, and ends with it.
+        with self.client.client() as owner:
+            snapshot_id = owner.execute_command("SNAPSHOT", "CREATE")
+            try:
+                return ParcelService(owner).sum_fees(start_us, end_us, snapshot_id)
+            finally:
+                owner.execute_command("SNAPSHOT", "RELEASE", snapshot_id)
+
+    def sum_fees(self, start_us: int, end_us: int, snapshot_id: int | None) -> Counter[int]:
+        totals = Counter[int]()
+        for depot in range(DEPOT_COUNT):
+            for page in self.read_pages(*encode_period(depot, start_us, end_us), 1000, snapshot_id):
+                totals[depot] += sum(Event.decode_entry(*entry).fee_cents for entry in page)
+        return totals
+
+    def expire_events(self, cutoff_us: int) -> int:
+        """Delete the events before `cutoff_us` with both of their keys, and return their number."""
+        key_count = 0
+        for depot in range(DEPOT_COUNT):
+            for page in self.read_pages(*encode_period(depot, 0, cutoff_us)):
+                keys = [key for entry in page for key in Event.decode_entry(*entry).encode_keys()]
+                transaction = self.client.pipeline()
+                transaction.delete(*keys)
+                key_count += transaction.execute()[0]
+        self.client.execute_command("DELRANGE", b"[i", b"(" + TIME_PREFIX.pack(b"i", cutoff_us))
+        return key_count // 2
+
+    def consume_page(self) -> int:
+        """Handle the oldest events of the outbox once, beside any other consumers, and count them.
+
+        It keeps no cursor, so it also finds an event whose ingestion has taken long.
+        """
+        page, transaction = next(self.read_pages(b"[o", b"(p"), []), self.client.pipeline()
+        for key, value in page:
+            depot = Event.decode_entry(key[TIME_PREFIX.size :], value).depot
+            transaction.execute_command(
+                "ONCE", b"i" + key[1:], "INCR", COUNTER_KEY.pack(b"n", depot)
+            )
+            transaction.delete(key)
+        transaction.execute()
+        return len(page)
+
+    def read_pages(
+        self, start: bytes, end: bytes, limit: int = PAGE_LIMIT, snapshot_id: int | None = None
+    ) -> Iterator[list[Entry]]:
+        """Yield the entries between two bounds."""
+        command = ["RANGE"] if snapshot_id is None else ["SNAPSHOT", "RANGE", snapshot_id]
+        cursor: bytes | None = start
+        while cursor is not None:
+            cursor, fields = self.client.execute_command(*command, cursor, end, "LIMIT", limit)
+            if fields:
+                yield list(zip(fields[::2], fields[1::2], strict=True))
 
 
-def run_example(parcels: Parcels) -> None:
-    depot, now_us = 7, time.time_ns() // 1000
-    scan_ids = [ScanId(depot, now_us - age * MINUTE_US, 1000 + age) for age in range(15)]
-    for scan_id in scan_ids:
-        parcels.record_scan(scan_id, "arrived")
-    print("parcel 1003:", parcels.get_status(scan_ids[3]))
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(epilog="It reads FARLEAF_URL and FARLEAF_PASSWORD.")
+    commands = parser.add_subparsers(dest="command", required=True)
+    for name, operands, summary in [
+        ("ingest", [], "store lines of DEPOT TIME_US PARCEL FEE STATUS; ';' joins atomic events"),
+        ("find", ["parcel"], "print the events of a parcel"),
+        ("depot", ["depot"], "print the number of recent events of a depot, and the newest"),
+        ("bill", ["start_us", "end_us"], "print the fees of each depot in a period"),
+        ("expire", ["age_seconds"], "delete the older events, and print their number"),
+        ("consume", [], "handle the outbox until it is empty"),
+    ]:
+        command = commands.add_parser(name, help=summary)
+        for operand in operands:
+            command.add_argument(operand, type=int)
+    return parser.parse_args()
 
-    cursor = None
-    while True:
-        scans, cursor = parcels.list_recent_scans(depot, now_us, cursor, page_size=4)
-        print("page:", [scan_id.parcel_id for scan_id, _ in scans])
-        if cursor is None:
-            break
 
-    print("trimmed:", parcels.trim_scans(depot, now_us - RECENT_WINDOW_US))
+def run_command(service_type: type[ParcelService]) -> None:
+    arguments = parse_arguments()
+    url, password = os.environ["FARLEAF_URL"], os.environ.get("FARLEAF_PASSWORD")
+    service = service_type(redis.Redis.from_url(url, password=password))
+    match arguments.command:
+        case "ingest":
+            for line in filter(str.strip, sys.stdin):
+                is_new = service.ingest_events(list(map(Event.parse_text, line.split(";"))))
+                print("new" if is_new else "repeated", flush=True)
+        case "find":
+            for event in service.find_parcel(arguments.parcel):
+                print(event)
+        case "depot":
+            count, events = service.read_depot_page(arguments.depot)
+            print(count, *events, sep="\n")
+        case "bill":
+            for depot, total in service.export_bills(arguments.start_us, arguments.end_us).items():
+                print(depot, total)
+        case "expire":
+            print(service.expire_events(get_time_us() - arguments.age_seconds * 1_000_000))
+        case "consume":
+            while event_count := service.consume_page():
+                print(event_count, flush=True)
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description="Run the parcel example on depot 7.")
-    parser.add_argument("url", help="a Farleaf RESP server, as redis://HOST:PORT")
-    password = os.environ.get("FARLEAF_PASSWORD")
-    run_example(Parcels(redis.Redis.from_url(parser.parse_args().url, password=password)))
+    run_command(ParcelService)

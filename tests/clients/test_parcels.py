@@ -1,43 +1,64 @@
-"""The Python and the Rust parcel example read each other's entries."""
+"""Both parcel examples stay consistent when they are killed under load."""
 
-import re
 import sys
-import time
+from collections.abc import Iterator
+from pathlib import Path
 
-from cluster import BUILD_DIRECTORY, ROOT_DIRECTORY, Cluster
-from parcels import MINUTE_US, Parcels, ScanId
+import pytest
 
-DEPOT = 7
+from cluster import BUILD_DIRECTORY, ROOT_DIRECTORY, Cluster, start_cluster
+from parcel_trial import InconsistencyError, Trial
 
-
-def parse_pages(output: str) -> list[int]:
-    pages = re.findall(r"^page: (.*)$", output, re.MULTILINE)
-    return [int(parcel_id) for parcel_id in re.findall(r"\d+", " ".join(pages))]
-
-
-def test_python_example(cluster: Cluster) -> None:
-    script = ROOT_DIRECTORY / "examples/python/parcels.py"
-    output = cluster.run_program(sys.executable, script, f"redis://127.0.0.1:{cluster.port}")
-    assert output.startswith("parcel 1003: arrived\n")
-    assert parse_pages(output) == list(range(1000, 1011))
-    assert output.endswith("trimmed: 4\n")
+EXAMPLE_DIRECTORY = ROOT_DIRECTORY / "examples/python"
+COMMANDS = {
+    "python": [sys.executable, str(EXAMPLE_DIRECTORY / "parcels.py")],
+    "rust": [str(BUILD_DIRECTORY / "examples/parcels")],
+}
+MAX_TRIAL_COUNT = 10
 
 
-def test_both_examples_use_the_same_keys(cluster: Cluster) -> None:
-    parcels, now_us = Parcels(cluster.connect_client()), time.time_ns() // 1000
-    recent_scan = ScanId(DEPOT, now_us - MINUTE_US // 4, 2**63 + 1)
-    old_scan = ScanId(DEPOT, now_us - 60 * MINUTE_US, 2)
-    other_depot_scan = old_scan._replace(depot=DEPOT - 1)
-    for scan_id in (recent_scan, old_scan, other_depot_scan):
-        parcels.record_scan(scan_id, "loaded")
+@pytest.fixture(scope="module")
+def shared_cluster() -> Iterator[Cluster]:
+    with start_cluster("test-password") as cluster:
+        yield cluster
 
-    output = cluster.run_program(BUILD_DIRECTORY / "examples/parcels", cluster.memory_servers)
-    expected_ids = [1000, recent_scan.parcel_id, *range(1001, 1011)]
-    assert parse_pages(output) == expected_ids
-    assert output.endswith("trimmed: 5\n")
-    assert [parcels.get_status(old_scan), parcels.get_status(other_depot_scan)] == [None, "loaded"]
 
-    # The window has moved on, and no longer holds the oldest scan.
-    scans, _ = parcels.list_recent_scans(DEPOT, time.time_ns() // 1000)
-    assert [scan_id.parcel_id for scan_id, _ in scans] == expected_ids[:-1]
-    assert parcels.get_status(scans[0][0]) == "arrived"
+@pytest.mark.parametrize("language", COMMANDS)
+def test_a_killed_service_stays_consistent(cluster: Cluster, language: str) -> None:
+    Trial(cluster, COMMANDS[language]).run(kills_per_ingester=10)
+
+
+@pytest.mark.parametrize(
+    ("bug", "subject"),
+    [
+        ("SeparateWrites", "interrupted ingestion"),
+        ("ExportWithoutSnapshot", "total of an export"),
+        ("ConsumerWithoutOnce", "consumed events"),
+    ],
+)
+def test_a_seeded_bug_is_found(cluster: Cluster, bug: str, subject: str) -> None:
+    def run_trials() -> None:
+        command = [sys.executable, str(Path(__file__).with_name("seeded_parcels.py"))]
+        for _ in range(MAX_TRIAL_COUNT):
+            cluster.connect_client().execute_command("DELRANGE", "-", "+")
+            Trial(cluster, command, SEEDED_BUG=bug, PYTHONPATH=str(EXAMPLE_DIRECTORY)).run(3)
+
+    with pytest.raises(InconsistencyError, match=subject):
+        run_trials()
+
+
+def test_both_examples_share_their_keys(cluster: Cluster) -> None:
+    python, rust = (Trial(cluster, command) for command in COMMANDS.values())
+    lines = [f"7 {python.now_us} {2**63 + 1} 250 arrived", f"8 {python.now_us} 2 -5 lost"]
+    assert python.run_to_end("ingest", stdin=lines[0]) == ["new"]
+    assert rust.run_to_end("ingest", stdin="\n".join(lines)) == ["repeated", "new"]
+    assert rust.run_to_end("find", 2**63 + 1) == [lines[0]]
+    assert python.run_to_end("depot", 8) == ["1", lines[1]]
+    # The second consumer has read the outbox before the first one handled it.
+    outbox = dict(
+        zip(*[iter(python.client.execute_command("RANGE", "[o", "(p")[1])] * 2, strict=True)
+    )
+    assert python.run_to_end("consume") == ["2"]
+    python.client.mset(outbox)
+    assert rust.run_to_end("consume") == ["2"]
+    assert python.client.mget(b"n\x00\x07", b"n\x00\x08") == [b"1", b"1"]

@@ -1,128 +1,204 @@
-//! A small parcel API: record a scan, look one up, page the last ten minutes, trim old entries.
-//!
-//! A key is 18 big-endian bytes: the depot (2), the timestamp in microseconds (8) and the parcel id
-//! (8). The value is the status text. It writes and deletes keys of depot 7, so it takes the pool as
-//! an argument and not from `FARLEAF_MEMORY`.
+//! A parcel service that stays consistent when it is killed at any moment.
 //!
 //! ```text
-//! cargo run -p farleaf --example parcels HOST:PORT
+//! export FARLEAF_MEMORY=127.0.0.1:7400
+//! echo "7 $(date +%s%6N) 41 250 arrived" | cargo run -p farleaf --example parcels ingest
+//! cargo run -p farleaf --example parcels find 41
 //! ```
+//!
+//! Each key is a tuple that starts with one letter. A time is in microseconds. examples/python/parcels.py uses the
+//! same keys, so both programs can share a pool.
+//!
+//! | Key | Entry |
+//! | --- | --- |
+//! | `e`, depot, time, parcel | An event. Its value is the fee in cents and the status. |
+//! | `p`, parcel, time, depot | The same event, by parcel |
+//! | `o`, the time of ingestion, an `e` key | An event that no consumer has handled: the outbox |
+//! | `i`, the rest of an `o` key | The idempotency key of its consumer |
+//! | `n`, depot | The number of events that consumers have handled |
+//!
+//! Every command can be repeated after any error.
 
+use std::collections::BTreeMap;
 use std::error::Error;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::ops::Range;
+use std::str::FromStr;
+use std::time::{SystemTime, UNIX_EPOCH};
+use std::{env, fmt, io};
 
-use farleaf::{Bytes, Client, Options, TOKEN_VARIABLE, keys};
+use farleaf::blocking::{Client, Scan};
+use farleaf::{Bytes, Grouping, Options, WriteBatch, keys};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
+type EventKey = (u8, u16, u64, u64);
 
-const MINUTE_US: u64 = 60_000_000;
-const RECENT_WINDOW_US: u64 = 10 * MINUTE_US;
+const DEPOT_COUNT: u16 = 300;
+const RECENT_WINDOW_US: u64 = 600_000_000;
+const PAGE_LIMIT: usize = 50;
+const USAGE: &str = "usage: parcels ingest | find PARCEL | depot DEPOT | bill START_US END_US | expire AGE_SECONDS | consume";
 
-/// The key of one scan of a parcel.
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct ScanId {
+/// One scan of a parcel, or one side of a correction.
+struct Event {
     depot: u16,
-    timestamp_us: u64,
-    parcel_id: u64,
+    time_us: u64,
+    parcel: u64,
+    fee_cents: i64,
+    status: String,
 }
 
-impl ScanId {
-    fn encode(self) -> Bytes {
-        keys::encode(&(self.depot, self.timestamp_us, self.parcel_id))
-    }
-
-    fn decode(key: &[u8]) -> Result<Self> {
-        let (depot, timestamp_us, parcel_id) = keys::decode(key)?;
-        Ok(Self { depot, timestamp_us, parcel_id })
+impl Event {
+    fn decode_entry(key: &[u8], value: &[u8]) -> Result<Self> {
+        let (depot, time_us, parcel) = match key.starts_with(b"e") {
+            true => keys::decode(&key[1..])?,
+            false => {
+                keys::decode(&key[1..]).map(|(parcel, time_us, depot)| (depot, time_us, parcel))?
+            }
+        };
+        let (fee_cents, status) = str::from_utf8(value)?.split_once(' ').ok_or("no status")?;
+        Ok(Self { depot, time_us, parcel, fee_cents: fee_cents.parse()?, status: status.into() })
     }
 }
 
-struct Parcels(Client);
+impl FromStr for Event {
+    type Err = Box<dyn Error>;
 
-impl Parcels {
-    /// Records a scan. Repeating the call is harmless, so it can be retried after any error.
-    async fn record_scan(&self, id: ScanId, status: &str) -> Result<()> {
-        Ok(self.0.put(id.encode(), status).await?)
-    }
-
-    async fn get_status(&self, id: ScanId) -> Result<Option<String>> {
-        let value = self.0.get(id.encode()).await?;
-        Ok(value.map(|status| String::from_utf8(status.to_vec())).transpose()?)
-    }
-
-    /// Returns one page of the last ten minutes of `depot`, newest first. `cursor` is the last scan
-    /// of the previous page.
-    async fn list_recent_scans(
-        &self,
-        depot: u16,
-        now_us: u64,
-        cursor: Option<ScanId>,
-        page_size: usize,
-    ) -> Result<Vec<(ScanId, String)>> {
-        // A key without a parcel id sorts before every key with that timestamp.
-        let start = keys::encode(&(depot, now_us - RECENT_WINDOW_US));
-        let end = cursor.map_or_else(|| keys::encode(&(depot, now_us + 1)), ScanId::encode);
-        let mut scan = self.0.scan(start..end).reverse().limit(page_size);
-        let mut page = Vec::new();
-        while let Some((key, status)) = scan.next_entry().await? {
-            page.push((ScanId::decode(&key)?, String::from_utf8(status.to_vec())?));
+    fn from_str(text: &str) -> Result<Self> {
+        let [depot, time_us, parcel, fee_cents, status] = *Vec::from_iter(text.split_whitespace())
+        else {
+            return Err(format!("{text:?} is not DEPOT TIME_US PARCEL FEE STATUS").into());
+        };
+        let (depot, time_us, parcel) = (depot.parse()?, time_us.parse()?, parcel.parse()?);
+        if depot >= DEPOT_COUNT {
+            return Err(format!("depot {depot} is not below {DEPOT_COUNT}").into());
         }
-        Ok(page)
-    }
-
-    /// Deletes the scans of `depot` before `cutoff_us`, and returns their number.
-    async fn trim_scans(&self, depot: u16, cutoff_us: u64) -> Result<u64> {
-        Ok(self.0.delete_range(keys::encode(&depot)..keys::encode(&(depot, cutoff_us))).await?)
+        Ok(Self { depot, time_us, parcel, fee_cents: fee_cents.parse()?, status: status.into() })
     }
 }
 
-async fn run_example(options: &Options) -> Result<()> {
-    let parcels = Parcels(Client::connect(options).await?);
-    let depot = 7;
-    let now: Duration = SystemTime::now().duration_since(UNIX_EPOCH)?;
-    let now_us = u64::try_from(now.as_micros())?;
-
-    let create_id = |age_minutes| ScanId {
-        depot,
-        timestamp_us: now_us - age_minutes * MINUTE_US,
-        parcel_id: 1000 + age_minutes,
-    };
-    for age_minutes in 0..15 {
-        parcels.record_scan(create_id(age_minutes), "arrived").await?;
+impl fmt::Display for Event {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { depot, time_us, parcel, fee_cents, status } = self;
+        write!(formatter, "{depot} {time_us} {parcel} {fee_cents} {status}")
     }
-    println!("parcel 1003: {:?}", parcels.get_status(create_id(3)).await?);
+}
 
-    let mut cursor = None;
-    loop {
-        let page = parcels.list_recent_scans(depot, now_us, cursor, 4).await?;
-        let Some(&(last_id, _)) = page.last() else { break };
-        println!("page: {:?}", page.iter().map(|(id, _)| id.parcel_id).collect::<Vec<_>>());
-        cursor = Some(last_id);
+fn get_time_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64)
+}
+
+fn encode_period(depot: u16, times_us: &Range<u64>) -> Range<Bytes> {
+    keys::encode(&(b'e', depot, times_us.start))..keys::encode(&(b'e', depot, times_us.end))
+}
+
+fn decode_events(scan: Scan) -> impl Iterator<Item = Result<Event>> {
+    scan.map(|entry| {
+        entry.map_err(Box::from).and_then(|(key, value)| Event::decode_entry(&key, &value))
+    })
+}
+
+struct ParcelService(Client);
+
+impl ParcelService {
+    /// Stores all of `events` atomically, unless one is stored. Returns whether they were new.
+    fn ingest_events(&self, events: &[Event]) -> Result<bool> {
+        let (mut batch, now_us) = (WriteBatch::new(), get_time_us());
+        for &Event { depot, time_us, parcel, fee_cents, ref status } in events {
+            let (event_key, value) =
+                ((b'e', depot, time_us, parcel), format!("{fee_cents} {status}"));
+            batch.insert(keys::encode(&event_key), &value);
+            batch.insert(keys::encode(&(b'p', parcel, time_us, depot)), &value);
+            batch.insert(keys::encode(&(b'o', now_us, event_key)), &value);
+        }
+        Ok(self.0.write_batch(batch)?.applied)
     }
 
-    println!("trimmed: {}", parcels.trim_scans(depot, now_us - RECENT_WINDOW_US).await?);
-    parcels.0.close().await;
-    Ok(())
+    /// Returns the events of `parcel`, oldest first.
+    fn find_parcel(&self, parcel: u64) -> Result<Vec<Event>> {
+        decode_events(self.0.scan_prefix(keys::encode(&(b'p', parcel)))).collect()
+    }
+
+    /// Returns the number of events of `depot` in the last ten minutes, and the newest ones.
+    fn read_depot_page(&self, depot: u16) -> Result<(u64, Vec<Event>)> {
+        let range = encode_period(depot, &(get_time_us() - RECENT_WINDOW_US..u64::MAX));
+        let events = decode_events(self.0.scan(range.clone()).reverse().limit(PAGE_LIMIT));
+        Ok((self.0.count(range)?, events.collect::<Result<_>>()?))
+    }
+
+    /// Returns the fees of each depot at one moment, so that no correction counts half.
+    fn export_bills(&self, times_us: Range<u64>) -> Result<BTreeMap<u16, i64>> {
+        let (snapshot, mut totals) = (self.0.create_snapshot()?, BTreeMap::new());
+        for depot in 0..DEPOT_COUNT {
+            for event in decode_events(snapshot.scan(encode_period(depot, &times_us))) {
+                *totals.entry(depot).or_default() += event?.fee_cents;
+            }
+        }
+        Ok(totals)
+    }
+
+    /// Deletes the events before `cutoff_us`, and returns their number. The keys by parcel go first, so that
+    /// none outlives its event.
+    fn expire_events(&self, cutoff_us: u64) -> Result<u64> {
+        let expired = ..keys::encode(&cutoff_us);
+        self.0.trim("i", Grouping::Length(0), expired.clone())?;
+        self.0.trim("p", Grouping::Length(size_of::<u64>()), expired.clone())?;
+        Ok(self.0.trim("e", Grouping::Length(size_of::<u16>()), expired)?)
+    }
+
+    /// Handles the oldest events of the outbox once, beside any other consumers, and returns their number.
+    ///
+    /// It keeps no cursor, so it also finds an event whose ingestion has taken long.
+    fn consume_page(&self) -> Result<usize> {
+        let (mut batch, mut event_count) = (WriteBatch::new(), 0);
+        for entry in self.0.scan_prefix("o").limit(PAGE_LIMIT) {
+            let key = entry?.0;
+            let (_, ingested_at_us, event_key): (u8, u64, EventKey) = keys::decode(&key)?;
+            batch.start_group().apply_once(keys::encode(&(b'i', ingested_at_us, event_key)));
+            batch.increment(keys::encode(&(b'n', event_key.1)), 1);
+            batch.start_group().delete(key);
+            event_count += 1;
+        }
+        match self.0.write_batch(batch)?.results.into_iter().find_map(|result| result.err()) {
+            Some(error) => Err(error.into()),
+            None => Ok(event_count),
+        }
+    }
 }
 
 fn main() -> Result<()> {
-    let addresses = std::env::args().nth(1).ok_or("usage: parcels HOST:PORT,...")?;
-    let token = std::env::var(TOKEN_VARIABLE).unwrap_or_default();
-    futures::executor::block_on(run_example(&Options::new(addresses.split(',')).with_token(token)))
-}
-
-#[test]
-fn retains_and_pages_the_last_ten_minutes() -> Result<()> {
-    let cluster = farleaf::testing::TestCluster::start();
-    futures::executor::block_on(async {
-        run_example(&cluster.get_options()).await?;
-        let parcels = Parcels(Client::connect(&cluster.get_options()).await?);
-        let (newest_key, _) = parcels.0.scan(..).reverse().next_entry().await?.unwrap();
-        let newest = ScanId::decode(&newest_key)?;
-        assert_eq!(parcels.get_status(newest).await?.as_deref(), Some("arrived"));
-        let page = parcels.list_recent_scans(7, newest.timestamp_us, Some(newest), 100).await?;
-        assert!(page.iter().map(|(id, _)| id.parcel_id).eq(1001..=1010));
-        assert_eq!(parcels.trim_scans(7, u64::MAX).await?, 11);
-        Ok(())
-    })
+    let arguments = Vec::from_iter(env::args().skip(1));
+    let service = ParcelService(Client::connect(&Options::from_env()?)?);
+    match *Vec::from_iter(arguments.iter().map(String::as_str)) {
+        ["ingest"] => {
+            for line in
+                io::stdin().lines().filter(|it| !it.as_ref().is_ok_and(|it| it.trim().is_empty()))
+            {
+                let events = line?.split(';').map(str::parse).collect::<Result<Vec<_>>>()?;
+                println!("{}", if service.ingest_events(&events)? { "new" } else { "repeated" });
+            }
+        }
+        ["find", parcel] => {
+            service.find_parcel(parcel.parse()?)?.iter().for_each(|it| println!("{it}"))
+        }
+        ["depot", depot] => {
+            let (count, events) = service.read_depot_page(depot.parse()?)?;
+            println!("{count}");
+            events.iter().for_each(|event| println!("{event}"));
+        }
+        ["bill", start_us, end_us] => {
+            for (depot, total) in service.export_bills(start_us.parse()?..end_us.parse()?)? {
+                println!("{depot} {total}");
+            }
+        }
+        ["expire", age_seconds] => {
+            let age_us = age_seconds.parse::<u64>()?.saturating_mul(1_000_000);
+            println!("{}", service.expire_events(get_time_us().saturating_sub(age_us))?);
+        }
+        ["consume"] => {
+            while let event_count @ 1.. = service.consume_page()? {
+                println!("{event_count}");
+            }
+        }
+        _ => return Err(USAGE.into()),
+    }
+    Ok(())
 }
