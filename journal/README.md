@@ -51,6 +51,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Measurements of versions 0.4.0 and 0.4.1](measurements-0.4.md)
 - [Consensus and eviction without a coordinator](membership.md)
 - [The memory server's data path](memory-server.md)
+- [Mirrors, and the catch-up of a returning server](mirrors.md)
 - [Moving replicas](moves.md)
 - [Mutants of the safety rules](mutants.md)
 - [Leaves at computed addresses](newest-keys.md)
@@ -107,7 +108,6 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A healthy RESP test lost its lease once](bug-lease-lost-in-a-resp-test.md)
 - [A write exceeded the 2 s bound after one cut](bug-lock-bound-after-one-cut.md)
 - [A lookup just before a running range delete can take 62 round trips](bug-lookup-beside-range-delete.md)
-- [A batch of moves on a slow link can outlast the timeout of a write](bug-move-batch-outlasts-requests.md)
 - [`recover` could lead to old values without an accepted loss](bug-old-data-after-recovery.md)
 - [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
 - [A long DELRANGE of a connected client stops if much input is behind it](bug-range-delete-stops-behind-unread-input.md)
@@ -198,6 +198,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Phpredis reported a lost key as absent](bug-lost-key-reads-as-absent-in-phpredis.md)
 - [`recover` listed a bound that `scan` and `delete` refuse](bug-lost-range-bound-too-long.md)
 - [A member at an unrecorded address was never readmitted](bug-member-at-unrecorded-address.md)
+- [A batch of moves on a slow link can outlast the timeout of a write](bug-move-batch-outlasts-requests.md)
 - [A batch of moves to a server on a slow link stopped all writes](bug-moves-to-slow-server.md)
 - [A writer with 100 to 150 ms of delay on one link causes timeouts of a near one](bug-near-writer-beside-slow-link.md)
 - [A pool reset the only server that had its latest data](bug-newer-server-reset.md)

@@ -1,4 +1,4 @@
-# Open: a batch of moves on a slow link can outlast the timeout of a write
+# Bug: a batch of moves on a slow link can outlast the timeout of a write
 
 **Found by.** The reruns after the fix of [moves to a slow server](bug-moves-to-slow-server.md).
 
@@ -9,6 +9,8 @@ The probes also overestimate a rate limiter whose burst holds them: at 20 Mbit/s
 **Cause.** All writes wait until the dirty groups of a batch are copied, and a batch that has started is never cut short.
 
 **Attempt.** With batches of 0.75 s that counted every group as full, no `SET` failed in those runs. But each batch is followed by a pause of eight times its length,
-so `a_readmission_finishes_under_load` no longer regained the reserve in 15 s. [Mirroring the writes to the target](moves.md) would remove the stop, and was not built.
+so `a_readmission_finishes_under_load` no longer regained the reserve in 15 s.
 
-**Test.** `writes_wait_briefly_for_a_batch_of_moves_on_a_slow_link`
+**Fix.** [Mirrors](mirrors.md) have replaced the batches.
+
+**Test.** `writes_wait_briefly_for_a_move_over_a_slow_link`

@@ -35,7 +35,7 @@ every batch. No write starts in such an epoch, so ending it costs no unknown out
 the primary, and a shard would take writes again as soon as its copy is complete. A whole drain
 would then take two or three epochs and stop nobody, where 64 GB now takes about 500 batches. It
 needs a third replica in the commit and rollback paths, and a repair of the nodes whose locks vanish
-when the primary moves. It is the next step if the stalls matter.
+when the primary moves. It [has since replaced](mirrors.md) the batches.
 
 ## Moves under a backlog
 

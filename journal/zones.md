@@ -58,11 +58,11 @@ of the votes. Each has a seeded bug in `membership/zones.rs`.
 
 The command does not refuse a pool without room for the reserve. Such a pool still loses no data with a zone, which is better than before.
 
-## Open: a zone that returns to a pool without a reserve
+## A zone that returns to a pool without a reserve
 
 Its servers first take the missing backups, which fills them. They then get primaries by exchanges, each of which needs a free extent on both sides. With one free extent per server, that takes one round of moves per
 primary, and each round is followed by the pause that protects the writes. A simulator seed with 9 servers of 9 extents had two copies again after 10 s, and was still moving shards after 40 s. Swapping the roles of a
-shard without a copy would need one round. It must first roll back the locks, as the move of a primary does, and was not built.
+shard without a copy would need one round. It must first roll back the locks, as the move of a primary does, and came with the [mirrors](mirrors.md).
 
 ## Readiness during a rolling restart
 

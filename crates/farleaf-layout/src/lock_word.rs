@@ -1,4 +1,4 @@
-//! The format of a lock word. It holds 0, the id of a lease with its flags, or the mark of a commit.
+//! The format of a lock word. It holds 0, the id of a lease with its flags, the mark of a commit, or [`WRITTEN`].
 
 use farleaf_fabric::LeaseId;
 
@@ -8,6 +8,8 @@ pub const ROLLBACK_BIT: u64 = 1 << 63;
 pub const CACHED_BIT: u64 = 1 << 62;
 /// No lock has both flags. The other bits of a mark tell it from the marks of other commits.
 pub const MARK_BITS: u64 = ROLLBACK_BIT | CACHED_BIT;
+/// Replaces the mark of a finished commit on a backup while an evicted replica of its shard can catch up. It is no lease id.
+pub const WRITTEN: u64 = 1;
 
 /// Returns whether a lock word is the mark of a commit that may be on only one replica.
 pub fn is_commit_mark(word: u64) -> bool {
@@ -21,5 +23,5 @@ pub fn is_lock_cached(word: u64) -> bool {
 
 /// Returns the lease that a lock word names.
 pub fn get_lock_holder(word: u64) -> Option<LeaseId> {
-    (word != 0 && !is_commit_mark(word)).then_some(LeaseId(word & !MARK_BITS))
+    (word > WRITTEN && !is_commit_mark(word)).then_some(LeaseId(word & !MARK_BITS))
 }

@@ -1,23 +1,25 @@
-//! Turns the server at an address into an empty server that the pool has claimed, unless the pool needs
+//! Turns the server at an address into an empty server that the pool has claimed, unless the pool can use
 //! the replicas that it has from an earlier membership.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::SAVE_REQUEST_WORD;
-use farleaf_fabric::{Epoch, Link, SeededBug};
+use farleaf_fabric::{Epoch, Incarnation, Link, SeededBug};
 use farleaf_layout::NODE_BYTES;
 use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
-use super::configuration::FormerMember;
+use super::configuration::{FormerMember, Member};
 use super::contact::{Contact, limit_request, list_leases, send_call};
 use super::copy::CHUNK_NODES;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::format::claim_server;
 use super::lease::Lease;
 use super::metadata::{
-    CLAIM_WORD, locate_marker, locate_start_record, read_word, transfer_probe, wait_for_verb,
+    CLAIM_WORD, Proposal, locate_marker, locate_start_record, read_word, transfer_probe,
+    wait_for_verb,
 };
 use super::starts::{check_newer_records, read_start_records};
 
@@ -27,6 +29,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 /// Replaces [`PROBE_TIMEOUT`] while a shard has no backup.
 const URGENT_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 const PROBE_ROUND_TRIPS: u32 = 8;
+/// A catch-up waits this long and [`PROBE_ROUND_TRIPS`] for the probes of other servers.
+const JOIN_TIME: Duration = Duration::from_millis(50);
 
 /// Returns whether the server at `address` opens a lease, and receives and sends one chunk of a copy, each
 /// within the timeout. Otherwise the workers would take it for silent when they join or copy to it.
@@ -59,6 +63,27 @@ pub(super) async fn prepare_readmission(
             Ok(Change::Stop { address })
         }
         result => result,
+    }
+}
+
+/// Joins the catch-ups that concurrent probes prepare, so that the servers of a zone return in one change.
+#[derive(Default)]
+pub(super) struct CatchUps(RefCell<Vec<(String, Incarnation)>>);
+
+impl CatchUps {
+    /// Returns `change`, or if that is a catch-up, one that also has the servers of the other calls up to shortly after this.
+    pub(super) async fn join_change(&self, lease: &Lease, change: Change) -> Change {
+        let Change::CatchUp { servers, adds_shards } = &change else { return change };
+        self.0.borrow_mut().extend_from_slice(servers);
+        lease.fabric.sleep(JOIN_TIME + PROBE_ROUND_TRIPS * lease.fabric.get_round_trip()).await;
+        let servers = self.0.borrow();
+        let create_change = |count| Change::CatchUp {
+            servers: servers[..count].to_vec(),
+            adds_shards: *adds_shards,
+        };
+        let is_valid =
+            |it: &Change| Proposal::can_store(it) && lease.configuration.apply(it).is_ok();
+        (1..=servers.len()).rev().map(create_change).find(is_valid).unwrap_or(change)
     }
 }
 
@@ -96,6 +121,12 @@ async fn prepare_admission_at(
                 adds_shards,
                 has_complete_replicas: prepare_needed_member(lease, &contact, former).await?,
             };
+            configuration.apply(&change)?;
+            return Ok(change);
+        } else if check_catch_up(lease, &contact).await? {
+            forget_removed_members(lease, &contact).await?;
+            let servers = vec![(address.to_owned(), contact.info.incarnation)];
+            let change = Change::CatchUp { servers, adds_shards };
             configuration.apply(&change)?;
             return Ok(change);
         }
@@ -146,16 +177,43 @@ async fn find_needed_member<'a>(
     Ok(is_needed.then_some(former))
 }
 
-/// Makes `former`, which runs at `contact`, no witness for the other former members: it has missed starts
-/// of theirs, whose records the next lease copies. Returns whether each of its replicas of a shard without a backup is complete.
+/// Returns whether the server at `contact` is a stale member that has every write that it ever took.
+async fn check_catch_up(lease: &Lease, contact: &Contact) -> Result<bool, JoinError> {
+    let (configuration, info) = (&lease.configuration, contact.info);
+    let Some(stale) = configuration.find_stale_member(info.incarnation) else { return Ok(false) };
+    let Member { extent_count, zone, start_slot, .. } = stale.member;
+    // The missing backups would need the extents.
+    Ok(configuration.has_all_backups()
+        && info.epoch < stale.epoch
+        && Member::count_extents(&info, configuration.geometry) == extent_count
+        && (zone.is_none() || info.zone.or(zone) == zone)
+        && (contact.starts.check_recorded(&lease.to_partial(), start_slot).await?
+            || lease.fabric.has_bug(SeededBug("catch-up-from-old-image"))))
+}
+
+/// Makes the server at `contact` no witness for the other removed members: it has missed starts of theirs, whose
+/// records the next lease copies.
+async fn forget_removed_members(lease: &Lease, contact: &Contact) -> Result<(), JoinError> {
+    let contact = contact.reconnect(&lease.fabric);
+    let forget = async {
+        let removed = lease.configuration.list_removed_members();
+        for other in removed.filter(|it| it.incarnation != contact.info.incarnation) {
+            contact.link.write_word(locate_start_record(other.start_slot), 0);
+        }
+        wait_for_verb(&contact.link, contact.link.ping()).await.map(drop)
+    };
+    contact.run_with_lease(&lease.fabric, forget).await
+}
+
+/// Prepares the readmission of `former`, which runs at `contact`. Returns whether each of its replicas of a shard
+/// without a backup is complete.
 async fn prepare_needed_member(
     lease: &Lease,
     contact: &Contact,
     former: &FormerMember,
 ) -> Result<bool, JoinError> {
-    // A connection opens only one lease.
-    let contact =
-        &Contact { link: lease.fabric.connect(contact.link.get_address()), ..contact.clone() };
+    forget_removed_members(lease, contact).await?;
+    let contact = &contact.reconnect(&lease.fabric);
     let replicas =
         former.replicas.iter().filter(|it| !lease.configuration.shards[it.shard].has_backup());
     let checks = replicas.map(async |replica| {
@@ -163,15 +221,7 @@ async fn prepare_needed_member(
         let marker = read_word(&contact.link, locate_marker(replica.extent)).await?;
         Ok(marker == replica.describe_transfer(epoch).get_marker())
     });
-    let prepare = async {
-        let others = lease.configuration.former_members.iter().map(|it| &it.member);
-        for other in others.filter(|it| it.incarnation != former.member.incarnation) {
-            contact.link.write_word(locate_start_record(other.start_slot), 0);
-        }
-        wait_for_verb(&contact.link, contact.link.ping()).await?;
-        Ok(!try_join_all(checks).await?.contains(&false))
-    };
-    contact.run_with_lease(&lease.fabric, prepare).await
+    Ok(!contact.run_with_lease(&lease.fabric, try_join_all(checks)).await?.contains(&false))
 }
 
 /// Fails unless a server that is not a member in the epoch of `lease` was one earlier, and has no data
@@ -202,7 +252,7 @@ async fn verify_former_member(lease: &Lease, contact: &Contact) -> Result<(), Ad
         return Err(ChangeError::UnacceptedLoss { address }.into());
     }
     // A server in a later epoch may have been admitted after this lease opened, or else is discarded. One in an
-    // earlier epoch returns only through `find_needed_member`, since this session rules out a reinstatement.
+    // earlier epoch returns only through a verification of its starts, since this session rules out a reinstatement.
     if info.epoch > configuration.epoch && lease.to_partial().has_accepted_change().await? {
         return Err(JoinError::Reconfiguring.into());
     }

@@ -1,7 +1,9 @@
 //! The values that consensus chooses, and the configuration that follows from each.
 
 mod backups;
+mod catch_up;
 mod former;
+mod moves;
 mod recovery;
 mod shrinking;
 mod zones;
@@ -22,17 +24,15 @@ use super::configuration::{
     RestoreState, Role, Seal, Shard, Transfer,
 };
 use super::error::ChangeError;
-use super::placement::{Extents, Load, PlannedMove, choose_geometry};
+use super::placement::{Extents, Load, choose_geometry};
 
-/// Bounds the time that one plan takes to compute.
-const MAX_PLANNED_MOVES: usize = 256;
 /// Bounds the size of a configuration.
 const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
-/// `Admit`, `Readmit`, `Grow`, `Drain`, `Advance`, `SealShards`, `ReturnShards` and `AssignZones` are *planned*. Their proposer
-/// has seen every transfer complete, apart from precopies, so they also finish the current batch of moves.
+/// `Admit`, `Readmit`, `CatchUp`, `Grow`, `Drain`, `Advance`, `SealShards`, `ReturnShards` and `AssignZones` are *planned*.
+/// Their proposer has seen every transfer complete, apart from mirrors, so they also finish the current moves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Removes each member whose bit is set. Its proposer has seen a complete backup for each of their primaries.
@@ -55,8 +55,8 @@ pub(super) enum Change {
     Drain { address: String },
     /// Continues a drain, a rebalancing or a growth.
     Advance,
-    /// Makes the first precopies a batch of moves. Its proposer has seen every transfer complete.
-    StartMoves { move_count: usize },
+    /// Turns the mirrors into moves. Its proposer has seen all of them complete.
+    StartMoves,
     /// Stops all sessions until a recovery, since the evicted server at `address` has newer data.
     Stop { address: String },
     /// Stops all sessions for the recovery of `owner`, and removes each member whose bit is set. With
@@ -83,6 +83,9 @@ pub(super) enum Change {
     Upgrade,
     /// Replaces the zones of all members, and starts to move the replicas that share a zone with their partner.
     AssignZones(ZoneAssignment),
+    /// Adds the stale members with these addresses without a reset, and makes their replicas mirrors. Its proposer has
+    /// verified their starts.
+    CatchUp { servers: Vec<(String, Incarnation)>, adds_shards: bool },
 }
 
 /// Returns the word in which the bit of each of `members` is set.
@@ -144,6 +147,7 @@ impl Configuration {
             seal: None,
             peak_shard_count: 0,
             is_separating_zones: false,
+            stale_members: Vec::new(),
         };
         for (address, info) in servers {
             configuration.add_member(address, info)?;
@@ -168,13 +172,27 @@ impl Configuration {
             }
             Change::Reinstate => next.reinstate_members(),
             Change::Admit { address, info, adds_shards } => {
+                next.finish_transfers();
+                next.transfers.clear();
                 next.start_admission(address, *adds_shards);
                 let zone = self.choose_zone(address, info.zone)?;
                 next.add_member(address, &ServerInfo { zone, ..*info })?;
             }
             Change::Readmit { address, incarnation, adds_shards, has_complete_replicas } => {
+                next.finish_transfers();
+                next.transfers.clear();
                 next.start_admission(address, *adds_shards);
                 next.readmit_member(address, *incarnation, *has_complete_replicas)?;
+            }
+            Change::CatchUp { servers, adds_shards } => {
+                next.finish_transfers();
+                next.forget_stale_replicas(self);
+                for (address, incarnation) in servers {
+                    next.start_admission(address, *adds_shards);
+                    next.start_catch_up(address, *incarnation)?;
+                }
+                // A rebalancing would move the shards of the other stale members, which may be about to return.
+                next.is_rebalancing = self.is_rebalancing || next.stale_members.is_empty();
             }
             Change::Grow => {
                 next.finish_transfers();
@@ -202,12 +220,7 @@ impl Configuration {
                 // The proposer has a lease on every member, so none is in an earlier epoch.
                 next.is_separating_zones &= self.count_single_zone_shards() > 0;
             }
-            &Change::StartMoves { move_count } => {
-                for transfer in next.transfers.iter_mut().take(move_count) {
-                    *transfer =
-                        transfer.to_move().expect("precopies have no other transfer beside them");
-                }
-            }
+            Change::StartMoves => next.start_moves(),
             Change::SealShards(seal) => {
                 next.finish_transfers();
                 next.transfers.clear();
@@ -244,6 +257,7 @@ impl Configuration {
             change,
             Change::Admit { .. }
                 | Change::Readmit { .. }
+                | Change::CatchUp { .. }
                 | Change::Grow
                 | Change::Drain { .. }
                 | Change::Advance
@@ -254,6 +268,7 @@ impl Configuration {
             next.plan_transfers();
         }
         next.update_former_members();
+        next.update_stale_members(self, change);
         next.is_separating_zones |= next.count_single_zone_shards() > 0;
         Ok(next)
     }
@@ -263,16 +278,14 @@ impl Configuration {
     }
 
     fn start_admission(&mut self, address: &str, adds_shards: bool) {
-        self.finish_transfers();
-        self.transfers.clear();
         self.is_rebalancing = true;
         self.is_growing |=
             adds_shards || self.find_evicted(address).is_some_and(|it| it.adds_shards);
     }
 
     fn add_member(&mut self, address: &str, info: &ServerInfo) -> Result<(), ChangeError> {
-        let members = self.members.iter().chain(self.former_members.iter().map(|it| &it.member));
-        let is_free = |slot: &u8| members.clone().all(|member| member.start_slot != *slot);
+        let list_members = || self.members.iter().chain(self.list_removed_members());
+        let is_free = |slot: &u8| list_members().all(|member| member.start_slot != *slot);
         let start_slot = (0..=u8::MAX).find(is_free).expect("there are fewer members than slots");
         self.insert_member(Member::new(address, info, self.geometry, start_slot))?;
         if !self.matches_scratch(info) || info.scratch_slot_count > MAX_SCRATCH_SLOTS {
@@ -395,16 +408,20 @@ impl Configuration {
         self.members.remove(member)
     }
 
-    /// Applies and removes every transfer that is not a precopy.
+    /// Applies and removes every transfer that is not a mirror.
     fn finish_transfers(&mut self) {
         let finished: BTreeSet<_> = self.transfers.iter().map(|transfer| transfer.shard).collect();
         self.forget_former_replicas(|shard| finished.contains(&shard));
-        for transfer in self.transfers.extract_if(.., |transfer| !transfer.is_precopy()) {
-            match transfer.purpose {
-                Purpose::Move(Role::Primary) => {
-                    self.shards[transfer.shard].primary = transfer.target
+        for Transfer { shard, purpose, target, .. } in
+            self.transfers.extract_if(.., |transfer| !transfer.is_mirror())
+        {
+            match purpose {
+                Purpose::Move(Role::Primary) => self.shards[shard].primary = target,
+                Purpose::Move(Role::Backup) => self.shards[shard].backup = target,
+                Purpose::Promote => {
+                    let backup = self.shards[shard].primary;
+                    self.shards[shard] = Shard { primary: target, backup };
                 }
-                Purpose::Move(Role::Backup) => self.shards[transfer.shard].backup = transfer.target,
                 _ => {}
             }
         }
@@ -428,31 +445,10 @@ impl Configuration {
 
     /// Continues the drain, else the rebalancing, else the growth.
     fn plan_transfers(&mut self) {
-        let mut moves = None;
-        if let Some(member) = self.find_draining() {
-            moves = Load::new(self).plan_drain(&self.shards, member, MAX_PLANNED_MOVES);
-            self.members[member].is_draining = moves.is_some();
-        }
-        if moves.is_none() && self.is_rebalancing {
-            moves = Some(Load::new(self).plan_rebalancing(&self.shards, MAX_PLANNED_MOVES));
-            self.is_rebalancing = moves.take_if(|moves| moves.is_empty()).is_none();
-        }
-        match moves {
-            Some(moves) => self.add_precopies(&moves),
-            None if self.is_growing => {
-                self.stage_shards(MAX_STAGED_SHARDS);
-                self.is_growing = self.staged_shards.len() == MAX_STAGED_SHARDS;
-                self.evicted_servers.iter_mut().for_each(|evicted| evicted.adds_shards = true);
-            }
-            None => {}
-        }
-    }
-
-    fn add_precopies(&mut self, moves: &[PlannedMove]) {
-        let mut extents = Extents::new(self);
-        for planned in moves {
-            let purpose = Purpose::Precopy(planned.role);
-            self.add_transfer(&mut extents, planned.shard, purpose, planned.destination);
+        if !self.plan_drain() && !self.plan_rebalancing() && self.is_growing {
+            self.stage_shards(MAX_STAGED_SHARDS);
+            self.is_growing = self.staged_shards.len() == MAX_STAGED_SHARDS;
+            self.evicted_servers.iter_mut().for_each(|evicted| evicted.adds_shards = true);
         }
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::{Address, LeaseId, Purpose, SeededBug};
 use farleaf_layout::NodeId;
-use farleaf_layout::lock_word::MARK_BITS;
+use farleaf_layout::lock_word::{MARK_BITS, WRITTEN};
 use futures::future::{join, select_all};
 
 use super::configuration::{Configuration, Shard};
@@ -19,6 +19,12 @@ struct Commit {
     mark: u64,
     /// The reply count of the link at which the primary has the commit.
     reply_count: u64,
+}
+
+struct ObsoleteMark {
+    address: Address,
+    mark: u64,
+    replacement: u64,
 }
 
 /// The commits to the primaries on one member, from the oldest that may be unacknowledged.
@@ -36,7 +42,9 @@ pub struct CommitLog {
     members: Vec<MemberCommits>,
     /// By the member of the backup: the marks of acknowledged commits. They are removed in a frame that
     /// leaves anyway, or else at the next tick.
-    obsolete_marks: Vec<RefCell<Vec<(Address, u64)>>>,
+    obsolete_marks: Vec<RefCell<Vec<ObsoleteMark>>>,
+    /// By shard: whether [`WRITTEN`] replaces its marks.
+    is_tracked: Vec<bool>,
     commit_count: Cell<u64>,
 }
 
@@ -45,6 +53,7 @@ impl CommitLog {
         Self {
             members: lease.links.iter().map(|_| MemberCommits::default()).collect(),
             obsolete_marks: lease.links.iter().map(|_| RefCell::default()).collect(),
+            is_tracked: lease.configuration.list_tracked_shards(),
             commit_count: Cell::new(0),
             lease,
         }
@@ -99,20 +108,29 @@ impl CommitLog {
             first_sequence.update(|sequence| sequence.wrapping_add(1));
             // The next commit of a hot leaf has replaced the mark.
             if commits.front().is_none_or(|next| next.node != commit.node) {
-                let backup = shards[geometry.get_shard(commit.node)].backup;
-                let address = geometry.locate_lock(backup.extent, commit.node);
-                self.obsolete_marks[backup.get_member_index()]
-                    .borrow_mut()
-                    .push((address, commit.mark));
+                let shard = geometry.get_shard(commit.node);
+                let backup = shards[shard].backup;
+                self.obsolete_marks[backup.get_member_index()].borrow_mut().push(ObsoleteMark {
+                    address: geometry.locate_lock(backup.extent, commit.node),
+                    mark: commit.mark,
+                    replacement: if self.is_tracked[shard] { WRITTEN } else { 0 },
+                });
             }
         }
     }
 
     #[inline]
     fn remove_obsolete_marks(&self, backup: usize) {
-        for (address, mark) in self.obsolete_marks[backup].borrow_mut().drain(..) {
-            self.lease.links[backup].compare_and_swap(address, mark, 0);
+        for ObsoleteMark { address, mark, replacement } in
+            self.obsolete_marks[backup].borrow_mut().drain(..)
+        {
+            self.lease.links[backup].compare_and_swap(address, mark, replacement);
         }
+    }
+
+    /// Returns whether the backup of `shard` records which nodes have been written.
+    pub fn is_tracked(&self, shard: usize) -> bool {
+        self.is_tracked[shard]
     }
 
     /// Records that the last frame to `member` has the commit with `sequence`.
@@ -153,8 +171,8 @@ impl CommitLog {
             let Some(index) = successor.configuration.find_member(member.incarnation) else {
                 continue;
             };
-            for (address, mark) in marks.take() {
-                successor.links[index].compare_and_swap(address, mark, 0);
+            for ObsoleteMark { address, mark, replacement } in marks.take() {
+                successor.links[index].compare_and_swap(address, mark, replacement);
             }
         }
     }

@@ -133,15 +133,20 @@ pub(super) enum Role {
 pub(super) enum Purpose {
     /// The target is the shard's backup. Writes resume as soon as the transfer is complete.
     Replicate,
-    /// The target is filled while the shard takes writes, ahead of a move to this role. A writer marks
-    /// its group as dirty there.
-    Precopy(Role),
-    /// The target gets the dirty groups of its precopy, and takes this role in the next configuration.
+    /// The target is a third replica, ahead of a move to this role. The shard takes writes meanwhile.
+    Mirror(Role),
+    /// The target is a complete mirror, and takes this role in the next configuration.
     Move(Role),
     /// The target is a replica of a staged shard, and gets empty tables.
     Clear,
     /// The target is the primary of a shard that has lost all copies, and gets empty tables.
     Reset,
+    /// A mirror for the role of the backup, whose target was a replica until its eviction. It gets only the
+    /// nodes that may have changed since.
+    CatchUp,
+    /// The target is the backup or a complete mirror. In the next configuration it is the primary, and the
+    /// primary is the backup.
+    Promote,
 }
 
 /// An extent that is incomplete until its marker is set.
@@ -158,25 +163,32 @@ pub(super) struct Transfer {
 
 impl Transfer {
     /// Returns the marker word that declares this transfer complete. No other assignment of the
-    /// target extent has the same marker, and bit 14 is clear.
+    /// target extent has the same marker.
     pub(super) fn get_marker(&self) -> u64 {
-        let is_move = matches!(self.purpose, Purpose::Move(_));
-        self.epoch.0 << 16 | u64::from(is_move) << 15 | self.shard as u64
+        self.epoch.0 << 16 | self.shard as u64
     }
 
-    pub(super) fn is_precopy(&self) -> bool {
-        matches!(self.purpose, Purpose::Precopy(_))
+    /// Returns the role that the target is to take, if it is a mirror that is being filled.
+    pub(super) fn get_mirror_role(&self) -> Option<Role> {
+        match self.purpose {
+            Purpose::Mirror(role) => Some(role),
+            Purpose::CatchUp => Some(Role::Backup),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_mirror(&self) -> bool {
+        self.get_mirror_role().is_some()
+    }
+
+    /// Returns whether the next configuration changes the replicas of the shard, which takes no write until then.
+    pub(super) fn is_move(&self) -> bool {
+        matches!(self.purpose, Purpose::Move(_) | Purpose::Promote)
     }
 
     /// Returns whether the target is already a replica of the shard.
     pub(super) fn fills_replica(&self) -> bool {
         matches!(self.purpose, Purpose::Replicate | Purpose::Reset)
-    }
-
-    /// Returns the move that follows a precopy.
-    pub(super) fn to_move(self) -> Option<Self> {
-        let Purpose::Precopy(role) = self.purpose else { return None };
-        Some(Self { purpose: Purpose::Move(role), ..self })
     }
 }
 
@@ -223,6 +235,16 @@ pub(super) struct FormerMember {
     pub(super) is_abandoned: bool,
     /// In shard order.
     pub(super) replicas: Vec<FormerReplica>,
+}
+
+/// An evicted member that can [catch up](Purpose::CatchUp) if it returns with its data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StaleMember {
+    pub(super) member: Member,
+    /// The first epoch without it.
+    pub(super) epoch: Epoch,
+    /// The shard and the extent of each of its complete replicas whose shard has had the same backup since `epoch`.
+    pub(super) replicas: Vec<(usize, u32)>,
 }
 
 /// An address at which a server is admitted again when it answers.
@@ -321,6 +343,8 @@ pub struct Configuration {
     pub(super) peak_shard_count: usize,
     /// Whether a shard may have both replicas in one zone, in this epoch or in one that a member is still in.
     pub(super) is_separating_zones: bool,
+    /// In order of eviction.
+    pub(super) stale_members: Vec<StaleMember>,
 }
 
 impl Configuration {
@@ -352,9 +376,9 @@ impl Configuration {
         is_missing: impl Fn(usize) -> bool,
     ) -> Vec<Option<Replica>> {
         let mut replicas: Vec<_> = self.shards.iter().map(|s| vec![s.primary, s.backup]).collect();
-        for (transfer, _) in self.transfers.iter().zip(progress).filter(|it| !it.1.is_complete) {
-            if let Some(replicas) = replicas.get_mut(transfer.shard) {
-                replicas.retain(|&replica| replica != transfer.target);
+        for (transfer, progress) in self.transfers.iter().zip(progress) {
+            if transfer.fills_replica() && !progress.is_complete {
+                replicas[transfer.shard].retain(|&replica| replica != transfer.target);
             }
         }
         let is_present = |replica: &Replica| !is_missing(replica.get_member_index());
@@ -386,9 +410,9 @@ impl Configuration {
         self.members.len() / 2 + 1
     }
 
-    /// Returns whether a drain, a rebalancing, a growth, a seal or a separation of zones needs another configuration.
+    /// Returns whether a move, a drain, a rebalancing, a growth, a seal or a separation of zones needs another configuration.
     pub(super) fn has_unfinished_plan(&self) -> bool {
-        self.is_rebalancing
+        self.is_moving_shards()
             || self.is_growing
             || self.seal.is_some()
             || self.is_separating_zones && self.count_single_zone_shards() == 0
@@ -396,9 +420,25 @@ impl Configuration {
             || self.members.iter().any(|member| member.is_draining)
     }
 
-    /// Returns whether this configuration names a batch of moves. No write starts in it.
+    /// Returns whether a rebalancing or a round of moves is unfinished.
+    pub(super) fn is_moving_shards(&self) -> bool {
+        self.is_rebalancing || self.transfers.iter().any(|it| it.is_mirror() || it.is_move())
+    }
+
+    /// Returns whether this configuration names moves. No write starts in it.
     pub(super) fn has_moves(&self) -> bool {
-        self.transfers.iter().any(|transfer| matches!(transfer.purpose, Purpose::Move(_)))
+        self.transfers.iter().any(Transfer::is_move)
+    }
+
+    /// Returns the removed members that may return with their data, from the one with the oldest record.
+    pub(super) fn list_removed_members(&self) -> impl Iterator<Item = &Member> {
+        let stale = self.stale_members.iter().map(|it| &it.member);
+        stale.chain(self.former_members.iter().map(|it| &it.member))
+    }
+
+    /// Returns whether the encoding exceeds the slot of a configuration.
+    pub(super) fn is_oversized(&self) -> bool {
+        postcard::to_stdvec(self).expect("a Vec accepts every write").len() > MAX_ENCODED_BYTES
     }
 
     /// Returns whether `info` has the scratch layout of the members.

@@ -225,9 +225,11 @@ fn get_event_name(change: &Change) -> &'static str {
     match change {
         Change::Evict { .. } => "eviction_chosen",
         Change::Reinstate => "reinstatement_chosen",
-        Change::Admit { .. } | Change::Readmit { .. } => "admission_chosen",
+        Change::Admit { .. } | Change::Readmit { .. } | Change::CatchUp { .. } => {
+            "admission_chosen"
+        }
         Change::Drain { .. } => "drain_chosen",
-        Change::Advance | Change::Grow | Change::StartMoves { .. } => "advance_chosen",
+        Change::Advance | Change::Grow | Change::StartMoves => "advance_chosen",
         Change::SealShards(_) => "seal_chosen",
         Change::ReturnShards => "return_chosen",
         Change::Relocate { .. } => "relocation_chosen",

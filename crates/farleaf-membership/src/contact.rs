@@ -92,7 +92,7 @@ pub(super) fn generate_lease_id(fabric: &Fabric) -> LeaseId {
     let random_bits = fabric.generate_random() >> 2;
     let thread_tag = fabric.get_thread_index() << THREAD_TAG_MASK.trailing_zeros();
     let tag = fabric.get_process_id() & PROCESS_TAG_MASK | thread_tag & THREAD_TAG_MASK;
-    // Allocation tables give the owners 0 and 1 a meaning of their own.
+    // Allocation tables and lock words give 0 and 1 a meaning of their own.
     LeaseId((random_bits & !WORKER_TAG_MASK | tag).max(2))
 }
 
@@ -166,6 +166,11 @@ impl Contact {
         let (info, starts) =
             limit_request(fabric, link.get_address(), describe_server(&link)).await?;
         Ok(Self { link, info, starts, max_level: fabric.get_max_level() })
+    }
+
+    /// Returns this contact with a new connection, since one connection opens only one lease.
+    pub(super) fn reconnect(&self, fabric: &Fabric) -> Self {
+        Self { link: fabric.connect(self.link.get_address()), ..self.clone() }
     }
 
     pub(super) fn get_address(&self) -> String {

@@ -28,7 +28,6 @@ impl PartialLease {
         joiner: &Joiner,
         stored: Option<Rc<Configuration>>,
     ) -> Result<(), JoinError> {
-        joiner.record_write_stop();
         joiner.open_spare_links(self);
         let Some(next) = stored else { return self.take_over_change(joiner).await };
         self.wait_for_drain().await?;

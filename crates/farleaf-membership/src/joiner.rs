@@ -11,7 +11,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, Fabric, LeaseId, Link, Timestamp};
+use farleaf_fabric::{Epoch, Fabric, LeaseId, Link};
 use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
@@ -79,11 +79,6 @@ pub struct Joiner {
     /// Whether some member's copy of the configuration failed its checksum.
     pub(super) has_seen_damage: Cell<bool>,
     last_error: RefCell<Option<JoinError>>,
-    /// When a planned change stopped the writes, until a session takes them again.
-    stalled_since: Cell<Option<Timestamp>>,
-    /// The epochs of the previous lease and of the latest one.
-    joined_epochs: Cell<[Option<Epoch>; 2]>,
-    last_write_stall: Cell<Duration>,
 }
 
 impl Joiner {
@@ -118,9 +113,6 @@ impl Joiner {
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
-            stalled_since: Cell::default(),
-            joined_epochs: Cell::default(),
-            last_write_stall: Cell::default(),
         }
     }
 
@@ -147,7 +139,6 @@ impl Joiner {
         &self,
         run_attempt: impl AsyncFn() -> Result<Rc<Lease>, JoinError>,
     ) -> Rc<Lease> {
-        let started_at = self.stalled_since.take().unwrap_or(self.fabric.get_time());
         let mut retry_delay = Duration::ZERO;
         loop {
             let error = match run_attempt().await {
@@ -155,12 +146,6 @@ impl Joiner {
                     tracing::debug!(epoch = lease.configuration.epoch.0, "joined the pool");
                     self.last_error.take();
                     self.clear_suspects();
-                    self.joined_epochs
-                        .update(|[_, latest]| [latest, Some(lease.configuration.epoch)]);
-                    match lease.configuration.has_moves() {
-                        true => self.stalled_since.set(Some(started_at)),
-                        false => self.last_write_stall.set(self.fabric.get_time() - started_at),
-                    }
                     return lease;
                 }
                 Err(error) => error,
@@ -193,21 +178,6 @@ impl Joiner {
     #[inline]
     pub(super) fn has_suspect(&self) -> bool {
         !self.suspects.borrow().is_empty()
-    }
-
-    /// Records that a planned change stops the writes of this worker.
-    pub(super) fn record_write_stop(&self) {
-        self.stalled_since.set(self.stalled_since.get().or(Some(self.fabric.get_time())));
-    }
-
-    /// Returns whether an earlier lease of this worker has ended in `epoch`, which is that of its latest one.
-    pub(super) fn has_rejoined(&self, epoch: Epoch) -> bool {
-        self.joined_epochs.get()[0] == Some(epoch)
-    }
-
-    /// Returns for how long the writes were stopped before this session.
-    pub(super) fn get_last_write_stall(&self) -> Duration {
-        self.last_write_stall.get()
     }
 
     pub(super) fn set_last_error(&self, error: JoinError) {

@@ -27,6 +27,7 @@ mod joiner;
 mod lease;
 mod lease_tables;
 mod metadata;
+mod moves;
 mod placement;
 mod pool_identity;
 mod readiness;
@@ -61,6 +62,7 @@ pub use commit_log::CommitLog;
 pub use configuration::{
     Configuration, LossRecord, Member, Replica, RestorePhase, RestoreState, Shard,
 };
+pub use copy::Mirror;
 pub use error::{AdminError, ChangeError, FormatError, JoinError, SessionEnd};
 pub use format::format;
 pub use heartbeat::wait_for_tick_within;

@@ -79,21 +79,10 @@ pub(super) async fn wait_for_verb(link: &Link, ticket: Ticket) -> Result<ReplyDa
 
 /// Sends `byte_count` bytes to the server of `link`, and receives as many. It changes nothing.
 pub(super) async fn transfer_probe(link: &Link, byte_count: usize) -> Result<(), JoinError> {
-    post_probe_writes(link, byte_count);
-    wait_for_verb(link, post_probe_read(link, byte_count)).await.map(drop)
-}
-
-/// Posts writes of `byte_count` bytes that change nothing, and returns the ticket of their end.
-pub(super) fn post_probe_writes(link: &Link, byte_count: usize) -> Ticket {
     for _ in 0..byte_count / PROBE_AREA_BYTES {
         link.write(PROBE_AREA, &[0; PROBE_AREA_BYTES]);
     }
-    link.ping()
-}
-
-/// Posts a read of `byte_count` bytes, whose content has no meaning.
-pub(super) fn post_probe_read(link: &Link, byte_count: usize) -> Ticket {
-    link.read(CLAIM_WORD, byte_count)
+    wait_for_verb(link, link.read(CLAIM_WORD, byte_count)).await.map(drop)
 }
 
 /// Reads the word at `address`.

@@ -355,11 +355,11 @@ impl Load {
 
     /// Chooses up to `limit` moves. The first take replicas out of the domain of their partner, and no move
     /// reverses that. The others go from the fullest members to the emptiest, and each lowers the sum of
-    /// `replica_count² / extent_count`. If there are none, it chooses exchanges, which keep that sum and
-    /// lower the one of `primary_count`. So rebalancing terminates.
+    /// `replica_count² / extent_count`. So rebalancing terminates.
     pub(super) fn plan_rebalancing(self, shards: &[Shard], limit: usize) -> Vec<PlannedMove> {
         let free_counts = self.list_members().map(|member| self.get_free_count(member)).collect();
-        let mut plan = Rebalancing { load: self, shards, free_counts, moves: Vec::new() };
+        let is_moved = vec![false; shards.len()];
+        let mut plan = Rebalancing { load: self, shards, free_counts, is_moved, moves: Vec::new() };
         for shard in 0..shards.len() {
             if plan.moves.len() < limit
                 && let Some(planned) = plan.choose_separation(shard)
@@ -372,19 +372,52 @@ impl Load {
         {
             plan.add_move(planned);
         }
-        // A plan is cut short while a backup is missing, and half of an exchange would be reversed.
-        if plan.moves.is_empty()
-            && shards.iter().all(Shard::has_backup)
-            && plan.load.list_members().any(|member| plan.load.lacks_primaries(member))
-        {
-            while plan.moves.len() + 2 <= limit
-                && let Some(exchange) = plan.choose_exchange()
-            {
-                exchange.into_iter().for_each(|planned| plan.add_move(planned));
-            }
-        }
         plan.moves
     }
+
+    /// Chooses up to `limit` of the `shards` for which `is_eligible` holds, whose replicas are to exchange their
+    /// roles. Each lowers the sum of `primary_count² / extent_count`. Every shard has a backup.
+    pub(super) fn plan_promotions(
+        mut self,
+        shards: &[Shard],
+        is_eligible: impl Fn(usize) -> bool,
+        limit: usize,
+    ) -> Vec<usize> {
+        let mut by_members = BTreeMap::<_, Vec<_>>::new();
+        for (index, shard) in shards.iter().enumerate().filter(|it| is_eligible(it.0)) {
+            let members = (shard.primary.get_member_index(), shard.backup.get_member_index());
+            by_members.entry(members).or_default().push(index);
+        }
+        by_members.values_mut().for_each(|it| it.sort_by_key(|&shard| get_sample_order(shard)));
+        let choose_shard = || {
+            let mut pairs = self.list_uneven_pairs(&self.primary_counts).into_iter();
+            let (shard, (primary, backup)) =
+                pairs.find_map(|pair| Some((by_members.get_mut(&pair)?.pop()?, pair)))?;
+            self.count_shard(primary, backup, -1);
+            self.count_shard(backup, primary, 1);
+            Some(shard)
+        };
+        std::iter::from_fn(choose_shard).take(limit).collect()
+    }
+
+    /// Returns each source and destination for which a move evens out `counts`, best first.
+    fn list_uneven_pairs(&self, counts: &[u64]) -> Vec<(usize, usize)> {
+        let get_saving = |member: usize| self.get_cost(member, counts[member].max(1) - 1);
+        let get_cost = |member: usize| self.get_cost(member, counts[member]);
+        let mut pairs: Vec<_> = (self.list_members())
+            .flat_map(|source| self.list_members().map(move |destination| (source, destination)))
+            .filter(|&(source, destination)| get_saving(source) > get_cost(destination))
+            .collect();
+        pairs.sort_by_key(|&(source, destination)| {
+            (get_cost(destination), Reverse(get_saving(source)))
+        });
+        pairs
+    }
+}
+
+/// Returns the position of `shard` in an order that samples the whole address space, whose use may be uneven.
+fn get_sample_order(shard: usize) -> u16 {
+    (shard as u16).reverse_bits()
 }
 
 /// The moves that are chosen so far, and the load after them.
@@ -393,6 +426,8 @@ struct Rebalancing<'a> {
     shards: &'a [Shard],
     /// A source extent stays assigned until the next configuration, so it is no destination.
     free_counts: Vec<u64>,
+    /// By shard.
+    is_moved: Vec<bool>,
     moves: Vec<PlannedMove>,
 }
 
@@ -400,6 +435,7 @@ impl Rebalancing<'_> {
     fn add_move(&mut self, planned: PlannedMove) {
         self.load.count_move(self.shards, planned);
         self.free_counts[planned.destination] -= 1;
+        self.is_moved[planned.shard] = true;
         self.moves.push(planned);
     }
 
@@ -416,46 +452,18 @@ impl Rebalancing<'_> {
         Some(PlannedMove { shard, role: Role::Backup, destination })
     }
 
-    /// Returns each source and destination for which a move evens out `counts`, best first.
-    fn list_uneven_pairs(&self, counts: &[u64]) -> Vec<(usize, usize)> {
-        let load = &self.load;
-        let get_saving = |member: usize| load.get_cost(member, counts[member].max(1) - 1);
-        let get_cost = |member: usize| load.get_cost(member, counts[member]);
-        let mut pairs: Vec<_> = (load.list_members())
-            .flat_map(|source| load.list_members().map(move |destination| (source, destination)))
-            .filter(|&(source, destination)| {
-                self.free_counts[destination] > 0 && get_saving(source) > get_cost(destination)
-            })
-            .collect();
-        pairs.sort_by_key(|&(source, destination)| {
-            (get_cost(destination), Reverse(get_saving(source)))
-        });
-        pairs
-    }
-
     fn choose_move(&self) -> Option<PlannedMove> {
         let Load { primary_counts, replica_counts, .. } = &self.load;
         let get_primary_excess =
             |member: usize| 2 * primary_counts[member] as i64 - replica_counts[member] as i64;
-        self.list_uneven_pairs(replica_counts).into_iter().find_map(|(source, destination)| {
-            let mut roles = [Role::Primary, Role::Backup];
-            if get_primary_excess(source) < get_primary_excess(destination) {
-                roles.reverse();
-            }
-            roles.into_iter().find_map(|role| self.choose_replica(source, role, destination))
-        })
-    }
-
-    /// Chooses a primary for a member that has too few, and a backup that it gives in return. A member
-    /// that has received the missing backups of a degraded pool has no primary at all.
-    fn choose_exchange(&self) -> Option<[PlannedMove; 2]> {
-        let pairs = self.list_uneven_pairs(&self.load.primary_counts).into_iter();
-        pairs.filter(|&(source, _)| self.free_counts[source] > 0).find_map(
+        let pairs = self.load.list_uneven_pairs(replica_counts).into_iter();
+        pairs.filter(|&(_, destination)| self.free_counts[destination] > 0).find_map(
             |(source, destination)| {
-                Some([
-                    self.choose_replica(source, Role::Primary, destination)?,
-                    self.choose_replica(destination, Role::Backup, source)?,
-                ])
+                let mut roles = [Role::Primary, Role::Backup];
+                if get_primary_excess(source) < get_primary_excess(destination) {
+                    roles.reverse();
+                }
+                roles.into_iter().find_map(|role| self.choose_replica(source, role, destination))
             },
         )
     }
@@ -467,7 +475,7 @@ impl Rebalancing<'_> {
                 && shard.get_role(source) == Some(role)
                 && self.load.domains[shard.get_partner(role).get_member_index()]
                     != self.load.domains[destination]
-                && self.moves.iter().all(|planned| planned.shard != index)
+                && !self.is_moved[index]
         };
         let candidates = self.shards.iter().enumerate().filter(is_movable);
         let (shard, _) = candidates.min_by_key(|&(index, shard)| {
@@ -475,8 +483,7 @@ impl Rebalancing<'_> {
             (
                 self.load.get_shared_count(partner, destination) as i64
                     - self.load.get_shared_count(partner, source) as i64,
-                // Samples the whole address space, whose use may be uneven.
-                (index as u16).reverse_bits(),
+                get_sample_order(index),
             )
         })?;
         Some(PlannedMove { shard, role, destination })

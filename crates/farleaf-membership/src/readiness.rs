@@ -32,7 +32,7 @@ impl PartialLease {
             return Ok(false);
         }
         let load = Load::new(&self.configuration);
-        let waits_for_share = self.configuration.is_rebalancing
+        let waits_for_share = self.configuration.is_moving_shards()
             && !self.fabric.has_bug(SeededBug("ready-without-primaries"));
         let links = self.list_links().filter(|it| !(waits_for_share && load.lacks_primaries(it.0)));
         try_join_all(links.map(|(_, link)| send_call(link, &Call::SetReady))).await?;

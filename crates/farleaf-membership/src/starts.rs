@@ -287,7 +287,10 @@ impl PartialLease {
     pub(super) async fn record_unused_member(&self, next: &Configuration) -> Result<(), JoinError> {
         let is_new = |member: &&Member| {
             self.configuration.find_member(member.incarnation).is_none()
-                && self.configuration.find_former_member(member.incarnation).is_none()
+                && self
+                    .configuration
+                    .list_removed_members()
+                    .all(|it| it.incarnation != member.incarnation)
         };
         // The successor in a recovery takes the slot of the missing member.
         let Some(member) = next.members.last().filter(|_| !next.is_recovering()).filter(is_new)
@@ -334,12 +337,12 @@ impl PartialLease {
         missing
     }
 
-    /// Returns the members, and then the former members whose `start_slot` no member has taken.
+    /// Returns the members, and then the removed members whose `start_slot` no member has taken.
     fn list_recorded_members(&self) -> impl Iterator<Item = &Member> {
-        let Configuration { members, former_members, .. } = &*self.configuration;
+        let members = &self.configuration.members;
         // A slot belongs to its latest user.
         let mut by_slot: BTreeMap<_, _> =
-            former_members.iter().map(|it| (it.member.start_slot, &it.member)).collect();
+            self.configuration.list_removed_members().map(|it| (it.start_slot, it)).collect();
         members.iter().for_each(|member| _ = by_slot.remove(&member.start_slot));
         members.iter().chain(by_slot.into_values())
     }

@@ -252,8 +252,8 @@ async fn read_status(
                 copying_shards += 1;
                 is_degraded[transfer.shard] = true;
             }
-            Purpose::Precopy(_) | Purpose::Move(_) => moving_shards += 1,
             Purpose::Clear | Purpose::Reset => {}
+            _ => moving_shards += 1,
         }
     }
 

@@ -11,7 +11,8 @@ use futures::future::select;
 
 use super::avoidance::Avoidance;
 use super::commit_log::CommitLog;
-use super::error::SessionEnd;
+use super::copy::Mirror;
+use super::error::{JoinError, SessionEnd};
 use super::joiner::Joiner;
 use super::lease::Lease;
 use super::upkeep::Upkeep;
@@ -32,11 +33,11 @@ impl Supervisor {
         let previous_log = joiner.commit_log.replace(Some(commit_log.clone()));
         let interrupted_nodes = previous_log.as_deref().map(CommitLog::list_interrupted_nodes);
         previous_log.inspect(|log| log.remove_marks_under(&lease));
-        let upkeep = Upkeep::for_session(lease);
+        let upkeep = Upkeep::new(lease);
         Rc::new(Self { joiner, upkeep, commit_log, interrupted_nodes })
     }
 
-    /// Sends heartbeats, copies shards, admits returning servers and starts batches of moves,
+    /// Sends heartbeats, copies shards, admits returning servers and moves replicas,
     /// until the session must end. It closes no link.
     pub async fn run(self: Rc<Self>) -> SessionEnd {
         let log_upkeep = self.commit_log.remove_marks_periodically().map(|never| match never {});
@@ -104,6 +105,32 @@ impl Supervisor {
         self.upkeep.transfers.wait_until_writable(node).await;
     }
 
+    /// Returns the mirror of each shard, or nothing if no shard has one.
+    pub fn list_mirrors(&self) -> Vec<Option<Mirror>> {
+        self.upkeep.transfers.list_mirrors()
+    }
+
+    /// Returns whether the group of `table`, whose shard has a mirror, is known to be complete there.
+    pub fn is_mirrored(&self, table: NodeId) -> bool {
+        self.upkeep.transfers.is_mirrored(table)
+    }
+
+    /// Waits until [`Supervisor::is_mirrored`] holds for `table`, whose copy has been announced. It may run that
+    /// copy, so it must not be cancelled while the session lives.
+    pub async fn complete_mirrored_group(&self, table: NodeId) -> Result<(), JoinError> {
+        self.upkeep.transfers.complete_mirrored_group(table).await
+    }
+
+    /// Returns whether the replicas of `node` change in the next epoch. It must not be locked until then.
+    pub fn is_moving(&self, node: NodeId) -> bool {
+        self.upkeep.transfers.is_moving(node)
+    }
+
+    /// Rolls back and unlocks `node`, which has `lock_word` and is moving.
+    pub async fn free_moving_lock(&self, node: NodeId, lock_word: u64) -> Result<(), JoinError> {
+        self.upkeep.transfers.free_moving_lock(node, lock_word).await
+    }
+
     /// Returns whether a write may start. Otherwise the session is about to end, and the outcome of
     /// the write would probably be unknown.
     #[inline]
@@ -111,7 +138,7 @@ impl Supervisor {
         self.upkeep.is_steady() && !self.joiner.has_suspect()
     }
 
-    /// Returns whether a readmission or a batch of moves may follow this epoch. The caller should then
+    /// Returns whether a readmission or a round of moves may follow this epoch. The caller should then
     /// use [`Supervisor::report_backlog`].
     pub fn expects_planned_change(&self) -> bool {
         self.upkeep.expects_planned_change()

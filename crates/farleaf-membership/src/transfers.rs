@@ -4,10 +4,6 @@
 //! at once. In the background, a worker takes the copy lock of a whole transfer, completes each of its
 //! groups, and sets its marker. That lock only divides the work: each group has its own.
 
-mod batch_size;
-mod preemption;
-mod speed;
-
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -15,21 +11,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
+use farleaf_fabric::{LeaseId, Notify};
 use farleaf_layout::{GROUP_NODES, NodeId};
-use futures::future::{select_all, try_join_all, try_join3};
+use futures::future::{select_all, try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
-pub(super) use self::batch_size::choose_move_count;
-use self::preemption::preempt_slow_movers;
-use super::configuration::{Progress, Purpose, Role, Transfer};
+use super::configuration::{Progress, Purpose, Transfer};
 use super::copy::{
-    GroupCopy, GroupState, list_incomplete_groups, remove_commit_marks, roll_back_locked_nodes,
+    GroupCopy, GroupState, Mirror, get_group_marker, list_incomplete_groups, remove_commit_marks,
 };
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
 use super::lease_tables::LeaseTables;
 use super::metadata::{TRANSFER_ENTRY_BYTES, locate_copy_lock, locate_marker, wait_for_verb};
+use super::moves::{complete_move, free_locks};
 
 /// The number of groups that one worker copies at a time for its waiting writers. Its reads queue
 /// behind them.
@@ -45,12 +40,16 @@ const GROUP_CONCURRENCY: usize = 4;
 const GROUP_INTERVAL: Duration = Duration::from_millis(16);
 /// The interval is shorter if all transfers would otherwise take longer than this.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(30);
-/// Precopies share one target or one source, so the pool runs only this many.
-const PRECOPY_COUNT: usize = 4;
-/// The pool runs this many moves, and as many more as it completes in [`MOVE_WINDOW`] and [`MOVE_ROUND_TRIPS`].
-const MIN_MOVE_COUNT: usize = 2;
-const MOVE_WINDOW: Duration = Duration::from_millis(100);
-const MOVE_ROUND_TRIPS: u32 = 16;
+/// Mirrors share one target or one source, so the pool fills only this many at a time.
+const MIRROR_COUNT: usize = 2;
+/// The writes to a group wait while it is copied to a mirror. So the number of groups in flight starts at one, and
+/// doubles up to this limit while they take less than [`MAX_MIRROR_WAIT`].
+const MAX_MIRROR_CONCURRENCY: usize = 16;
+const MAX_MIRROR_WAIT: Duration = Duration::from_millis(100);
+/// All mirrors together get the nodes of one full group in this time, which is 256 MiB/s.
+const MIRROR_INTERVAL: Duration = Duration::from_millis(4);
+/// A worker runs at most this many moves at a time.
+const MAX_MOVE_CONCURRENCY: usize = 32;
 
 impl PartialLease {
     /// Returns the progress of each of `transfers`, with one `READ` per member. A transfer to a
@@ -93,7 +92,7 @@ pub(super) struct Transfers {
     unwritable_count: Cell<usize>,
     /// By shard: whether it has a former replica, so that its [marks](farleaf_layout::lock_word::is_commit_mark) count.
     has_former_replica: Vec<bool>,
-    /// The transfer that fills a replica of each shard.
+    /// The transfer of each shard that has one.
     by_shard: BTreeMap<usize, usize>,
     incomplete: RefCell<BTreeSet<usize>>,
     /// The groups that local writers have waited for, by table, and whether each is copied.
@@ -105,7 +104,6 @@ pub(super) struct Transfers {
     /// The urgent and deferred groups that had no copier at the last look.
     unclaimed: RefCell<VecDeque<NodeId>>,
     work_added: Notify,
-    started_at: Timestamp,
     pub(super) completed: Notify,
 }
 
@@ -114,8 +112,10 @@ impl Transfers {
         let (shards, transfers) = (&lease.configuration.shards, &lease.configuration.transfers);
         let by_shard: BTreeMap<_, _> =
             transfers.iter().enumerate().map(|(index, transfer)| (transfer.shard, index)).collect();
-        let is_writable =
-            |shard: usize| shards[shard].has_backup() && !by_shard.contains_key(&shard);
+        let is_writable = |shard: usize| {
+            shards[shard].has_backup()
+                && by_shard.get(&shard).is_none_or(|&it| transfers[it].is_mirror())
+        };
         let mut has_former_replica = vec![false; shards.len()];
         for replica in lease.configuration.former_members.iter().flat_map(|it| &it.replicas) {
             has_former_replica[replica.shard] = true;
@@ -132,7 +132,6 @@ impl Transfers {
             deferred: RefCell::default(),
             unclaimed: RefCell::default(),
             work_added: Notify::default(),
-            started_at: lease.fabric.get_time(),
             completed: Notify::default(),
             lease,
         }
@@ -162,9 +161,55 @@ impl Transfers {
         self.incomplete.borrow().is_empty()
     }
 
-    /// Returns whether a planned change may be proposed. It cancels the precopies, or keeps them.
-    pub(super) fn has_only_precopies_left(&self) -> bool {
-        self.incomplete.borrow().iter().all(|&index| self.get_transfer(index).is_precopy())
+    /// Returns whether a planned change may be proposed. It cancels the mirrors, or keeps them.
+    pub(super) fn has_only_mirrors_left(&self) -> bool {
+        self.incomplete.borrow().iter().all(|&index| self.get_transfer(index).is_mirror())
+    }
+
+    /// Returns the mirror of each shard, or nothing if no shard has one.
+    pub(super) fn list_mirrors(&self) -> Vec<Option<Mirror>> {
+        let (configuration, mut mirrors) = (&self.lease.configuration, Vec::new());
+        for transfer in configuration.transfers.iter().filter(|it| it.is_mirror()) {
+            mirrors.resize(configuration.shards.len(), None);
+            let announcement = get_group_marker(transfer);
+            mirrors[transfer.shard] = Some(Mirror { replica: transfer.target, announcement });
+        }
+        mirrors
+    }
+
+    /// Returns whether the group of `table` is known to be complete on its mirror.
+    pub(super) fn is_mirrored(&self, table: NodeId) -> bool {
+        let index = &self.by_shard[&self.lease.configuration.geometry.get_shard(table)];
+        !self.incomplete.borrow().contains(index)
+            || self.requested_groups.borrow().get(&table) == Some(&true)
+    }
+
+    /// Waits until the announced copy of the group of `table` is complete, and takes it over from an ended lease.
+    pub(super) async fn complete_mirrored_group(&self, table: NodeId) -> Result<(), JoinError> {
+        let (fabric, group) = (&self.lease.fabric, self.get_urgent_group(table));
+        loop {
+            match group.read_state().await? {
+                GroupState::Complete => break,
+                GroupState::Unlocked => _ = group.complete_group().await?,
+                GroupState::Locked => fabric.sleep(POLL_INTERVAL + fabric.get_round_trip()).await,
+            }
+        }
+        self.mark_group_copied(table);
+        Ok(())
+    }
+
+    pub(super) fn is_moving(&self, node: NodeId) -> bool {
+        self.find_transfer(node).is_some_and(Transfer::is_move)
+    }
+
+    /// Rolls back and unlocks `node`, which has `lock_word` and is moving.
+    pub(super) async fn free_moving_lock(
+        &self,
+        node: NodeId,
+        lock_word: u64,
+    ) -> Result<(), JoinError> {
+        let transfer = self.find_transfer(node).expect("the shard has a move");
+        free_locks(&self.lease, transfer, &[(node, lock_word)]).await
     }
 
     /// Only queues the group, so that dropping the future never abandons a copy lock.
@@ -189,8 +234,7 @@ impl Transfers {
     }
 
     fn can_request_group(&self, table: NodeId) -> bool {
-        self.find_transfer(table)
-            .is_some_and(|it| it.purpose == Purpose::Replicate || it.is_precopy())
+        self.find_transfer(table).is_some_and(|it| it.purpose == Purpose::Replicate)
             && !self.is_writable(table)
     }
 
@@ -232,12 +276,11 @@ impl Transfers {
         self.completed.notify_all();
     }
 
-    /// Copies the groups that local writers wait for, and frees the moves that they wait for from slow copiers.
+    /// Copies the groups that local writers wait for.
     pub(super) async fn run_urgent_copies(&self) -> Result<Infallible, JoinError> {
         let copiers = (0..URGENT_COPY_COUNT).map(|_| Box::pin(self.run_urgent_copier()));
         let copy = async { select_all(copiers).await.0 };
-        let preemption = preempt_slow_movers(&self.lease, &self.lease_tables);
-        let work = try_join3(self.watch_urgent_groups(), copy, preemption);
+        let work = try_join(self.watch_urgent_groups(), copy);
         Ok(farleaf_fabric::Purpose::Copy.instrument(work).await?.0)
     }
 
@@ -258,9 +301,9 @@ impl Transfers {
                 .copied()
                 .take(MAX_WATCHED_GROUPS)
                 .collect();
-            let request =
-                async |table: &NodeId| self.get_urgent_group(*table).request_writes().await;
-            let states = try_join_all(tables.iter().map(request)).await?;
+            let read_state =
+                async |table: &NodeId| self.get_urgent_group(*table).read_state().await;
+            let states = try_join_all(tables.iter().map(read_state)).await?;
             self.unclaimed.borrow_mut().clear();
             for (table, state) in tables.into_iter().zip(states) {
                 match state {
@@ -280,7 +323,9 @@ impl Transfers {
             let table = self.unclaimed.borrow_mut().pop_front().expect("the queue is not empty");
             // Each of the steps of a copy would otherwise wait for the pace of its link.
             let _suspension = self.lease.fabric.suspend_pace();
-            if !self.is_writable(table) && self.get_urgent_group(table).complete_group().await? {
+            if !self.is_writable(table)
+                && self.get_urgent_group(table).complete_group().await?.is_some()
+            {
                 self.lease.fabric.count_event("group_copied_for_writer");
                 self.mark_group_copied(table);
             }
@@ -311,60 +356,46 @@ impl Transfers {
 
     /// Learns which transfers are complete, and runs one more unless the pool runs enough of them.
     /// Returns whether it completed one.
-    ///
-    /// Copiers that overload a link lose their leases, and with them their groups in flight. So a worker that
-    /// `has_rejoined` this epoch starts a precopy or a move only if none runs.
-    pub(super) async fn run_background_step(&self, has_rejoined: bool) -> Result<bool, JoinError> {
-        let read_at = self.lease.fabric.get_time();
+    pub(super) async fn run_background_step(&self) -> Result<bool, JoinError> {
         let (mut unlocked, locked_count) = self.update_progress().await?;
-        let move_limit = self.get_move_limit(self.lease.fabric.get_time() - read_at);
         let live_count = self.lease_tables.count_live().await?;
-        // All workers choose among the same transfers, so the limit also holds if they choose at the same time.
-        let mut candidate_count = locked_count;
-        unlocked.retain(|&(index, _)| {
-            let limit = match self.get_transfer(index).purpose {
-                Purpose::Precopy(_) | Purpose::Move(_) if has_rejoined => 1,
-                Purpose::Precopy(_) => PRECOPY_COUNT,
-                Purpose::Move(_) => move_limit,
-                _ => return true,
-            };
-            candidate_count += 1;
-            candidate_count <= limit
-        });
+        // A configuration with a move or a mirror has no other kind of transfer.
+        let first = self.get_transfer(0);
+        if first.is_move() {
+            return self.run_moves(live_count).await.map(|()| true);
+        }
+        let interval = if first.is_mirror() {
+            // All workers choose among the same transfers, so the limit also holds if they choose at the same time.
+            unlocked.truncate(MIRROR_COUNT.saturating_sub(locked_count));
+            MIRROR_INTERVAL * live_count.min(MIRROR_COUNT) as u32
+        } else {
+            // All workers share the copies, so that none falls behind with the hot ranges that it holds.
+            // The last transfers get no more than the rate of one member each.
+            let share_count = self.lease.links.len().max(locked_count + unlocked.len());
+            self.get_pool_interval() * live_count.min(share_count) as u32
+        };
         if unlocked.is_empty() {
             return Ok(false);
         }
         let (index, lock_word) = unlocked[self.lease.fabric.choose_index(unlocked.len())];
-        let interval = match self.get_transfer(index).purpose {
-            // A batch of moves stops all writes until all of it is complete.
-            Purpose::Move(_) => Duration::ZERO,
-            Purpose::Precopy(_) => {
-                GROUP_INTERVAL / PRECOPY_COUNT as u32 * live_count.min(PRECOPY_COUNT) as u32
-            }
-            // All workers share the copies, so that none falls behind with the hot ranges that it holds.
-            // The last transfers get no more than the rate of one member each.
-            _ => {
-                let share_count = self.lease.links.len().max(locked_count + unlocked.len());
-                self.get_pool_interval() * live_count.min(share_count) as u32
-            }
-        };
         self.run_transfer(index, lock_word, interval).await
     }
 
-    /// Returns how many moves may run at once. On a slow link, more would only delay each other's frames until
-    /// their copiers take the server for silent. `read_time` bounds the round trip, whose average copies inflate.
-    fn get_move_limit(&self, read_time: Duration) -> usize {
-        let (fabric, incomplete) = (&self.lease.fabric, self.incomplete.borrow());
-        let window = MOVE_WINDOW + MOVE_ROUND_TRIPS * fabric.get_round_trip().min(read_time);
-        let indexes = 0..self.lease.configuration.transfers.len();
-        let is_moved = |index: &usize| {
-            matches!(self.get_transfer(*index).purpose, Purpose::Move(_))
-                && !incomplete.contains(index)
+    /// Runs twice the share of one of `live_count` leases of the incomplete moves, from a random one on.
+    async fn run_moves(&self, live_count: usize) -> Result<(), JoinError> {
+        let mut indexes: Vec<_> = self.incomplete.borrow().iter().copied().collect();
+        let move_count = indexes.len();
+        if move_count > 0 {
+            indexes.rotate_left(self.lease.fabric.choose_index(move_count));
+            indexes.truncate((2 * move_count).div_ceil(live_count).min(MAX_MOVE_CONCURRENCY));
+        }
+        let run_move = async |index| {
+            complete_move(&self.lease, self.get_transfer(index)).await?;
+            self.mark_complete(index);
+            Ok(())
         };
-        let total_time = window * indexes.filter(is_moved).count() as u32;
-        MIN_MOVE_COUNT.saturating_add(
-            total_time.div_duration_f64(fabric.get_time() - self.started_at) as usize,
-        )
+        let moves = try_join_all(indexes.into_iter().map(run_move));
+        farleaf_fabric::Purpose::Copy.instrument(moves).await.map(drop)
     }
 
     /// Returns the time between two groups of all background copiers together.
@@ -403,37 +434,75 @@ impl Transfers {
         if wait_for_verb(link, swap).await?.get_word(0) != lock_word {
             return Ok(false);
         }
-        let fabric = &lease.fabric;
-        if transfer.purpose == Purpose::Move(Role::Primary)
-            && !fabric.has_bug(SeededBug("move-without-rollback"))
-        {
-            roll_back_locked_nodes(lease, transfer.shard).await?;
-        }
-        let wait_for_interval = async |table| {
-            fabric.sleep(interval).await;
-            Ok(table)
-        };
-        let complete_group = async |table| {
-            while !self.get_group(transfer, table).complete_group().await? {
-                fabric.sleep(POLL_INTERVAL + fabric.get_round_trip()).await;
+        let copy = async {
+            match transfer.is_mirror() {
+                true => self.fill_mirror(transfer, tables, interval).await,
+                false => self.fill_replica(transfer, tables, interval).await,
             }
-            Ok::<_, JoinError>(())
         };
-        let tables = stream::iter(tables).then(wait_for_interval);
-        let copy = tables.try_for_each_concurrent(GROUP_CONCURRENCY, complete_group);
         farleaf_fabric::Purpose::Copy.instrument(copy).await?;
         if transfer.purpose == Purpose::Replicate {
             remove_commit_marks(lease, transfer.shard).await?;
         }
         link.write_word(locate_marker(extent), transfer.get_marker());
         wait_for_verb(link, link.compare_and_swap(locate_copy_lock(extent), lease.id.0, 0)).await?;
-        fabric.count_event(match transfer.purpose {
+        lease.fabric.count_event(match transfer.purpose {
             Purpose::Replicate => "shard_replicated",
-            Purpose::Precopy(_) => "shard_precopied",
-            Purpose::Move(_) => "shard_moved",
             Purpose::Clear | Purpose::Reset => "shard_cleared",
+            Purpose::CatchUp => "shard_caught_up",
+            _ => "shard_mirrored",
         });
         self.mark_complete(index);
         Ok(true)
+    }
+
+    async fn fill_replica(
+        &self,
+        transfer: &Transfer,
+        tables: Vec<NodeId>,
+        interval: Duration,
+    ) -> Result<(), JoinError> {
+        let wait_for_interval = async |table| {
+            self.lease.fabric.sleep(interval).await;
+            Ok(table)
+        };
+        let complete_group = async |table| self.wait_for_group(transfer, table).await.map(drop);
+        let tables = stream::iter(tables).then(wait_for_interval);
+        tables.try_for_each_concurrent(GROUP_CONCURRENCY, complete_group).await
+    }
+
+    /// Copies the nodes of one full group per `interval`.
+    async fn fill_mirror(
+        &self,
+        transfer: &Transfer,
+        tables: Vec<NodeId>,
+        interval: Duration,
+    ) -> Result<(), JoinError> {
+        let (fabric, mut tables, mut concurrency) = (&self.lease.fabric, tables.into_iter(), 1);
+        while tables.len() > 0 {
+            let started_at = fabric.get_time();
+            let copies =
+                tables.by_ref().take(concurrency).map(|it| self.wait_for_group(transfer, it));
+            let node_count: usize = try_join_all(copies).await?.into_iter().sum();
+            let elapsed = fabric.get_time() - started_at;
+            let paced_time = interval * node_count as u32 / GROUP_NODES;
+            concurrency = match elapsed > MAX_MIRROR_WAIT {
+                true => 1,
+                false if elapsed < paced_time => concurrency,
+                false => (2 * concurrency).min(MAX_MIRROR_CONCURRENCY),
+            };
+            fabric.sleep(paced_time.saturating_sub(elapsed)).await;
+        }
+        Ok(())
+    }
+
+    /// Completes the group of `table`, or waits for its copier. Returns the number of nodes that this call has copied.
+    async fn wait_for_group(&self, transfer: &Transfer, table: NodeId) -> Result<usize, JoinError> {
+        loop {
+            if let Some(node_count) = self.get_group(transfer, table).complete_group().await? {
+                return Ok(node_count);
+            }
+            self.lease.fabric.sleep(POLL_INTERVAL + self.lease.fabric.get_round_trip()).await;
+        }
     }
 }

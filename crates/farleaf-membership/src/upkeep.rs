@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{Either, join_all, select, try_join4, try_join5};
 
 use super::acceptor::AcceptorState;
-use super::admission::{check_usable_link, prepare_readmission};
+use super::admission::{CatchUps, check_usable_link, prepare_readmission};
 use super::avoidance::Avoidance;
 use super::change::{Change, Room};
 use super::configuration::{Configuration, EvictedServer, Transfer};
@@ -27,7 +27,7 @@ use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
 use super::slowness::{check_slow_candidate, watch_for_slow_members};
 use super::suspicion::monitor_members;
-use super::transfers::{Transfers, choose_move_count};
+use super::transfers::Transfers;
 use super::veto::check_vetoed;
 
 /// The mean time between two looks at the transfers, by any workers.
@@ -42,23 +42,18 @@ const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
 /// this after the re-replication.
 const READMISSION_DELAY: Duration = Duration::from_millis(1500);
-/// A readmission and a batch of moves wait at most this long for the workers to clear their backlogs,
+/// A readmission and a round of moves wait at most this long for the workers to clear their backlogs,
 /// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
 const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
-const MAX_BATCH_WAIT: Duration = Duration::from_secs(8);
+const MAX_MOVE_WAIT: Duration = Duration::from_secs(8);
 /// The mean time between two looks at the reports of backlogs, by any workers.
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The mean time between two attempts to declare the members ready, by any workers.
 const READINESS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_READINESS_INTERVAL: Duration = Duration::from_secs(2);
-/// Between two batches of moves, sessions run this many times as long as a batch stopped them.
-const SESSION_TO_STALL_RATIO: u32 = 8;
-const MAX_COUNTED_STALL: Duration = Duration::from_secs(2);
 
 pub(super) struct Upkeep {
     lease: Rc<Lease>,
-    /// Whether the lease also serves requests.
-    is_session: bool,
     has_moves: bool,
     pub(super) transfers: Transfers,
     pub(super) avoidance: Rc<Avoidance>,
@@ -76,14 +71,9 @@ impl Upkeep {
             drain: Drain::new(lease.clone()),
             has_moves: lease.configuration.has_moves(),
             lease,
-            is_session: false,
             proposal: RefCell::default(),
             proposal_added: Notify::default(),
         }
-    }
-
-    pub(super) fn for_session(lease: Rc<Lease>) -> Self {
-        Self { is_session: true, ..Self::new(lease) }
     }
 
     /// Works until the lease must end, and leaves the reason with `joiner`.
@@ -95,7 +85,7 @@ impl Upkeep {
                 self.maintain_pool(joiner),
                 self.report_readiness(),
                 watch_for_slow_members(&self.lease, &joiner.verdicts, &self.avoidance, || {
-                    self.transfers.has_only_precopies_left()
+                    self.transfers.has_only_mirrors_left()
                 }),
             );
             let has_failed = match select(pin!(self.watch_changes(joiner)), pin!(upkeep)).await {
@@ -133,7 +123,7 @@ impl Upkeep {
         self.lease.links.iter().for_each(|link| link.close());
     }
 
-    /// Returns whether the epoch has no batch of moves, and no drain is requested.
+    /// Returns whether the epoch has no moves, and no drain is requested.
     #[inline]
     pub(super) fn is_steady(&self) -> bool {
         !self.drain.is_requested() && !self.has_moves
@@ -153,7 +143,7 @@ impl Upkeep {
     }
 
     pub(super) async fn wait_for_transfers(&self) {
-        self.transfers.completed.wait_until(|| self.transfers.has_only_precopies_left()).await;
+        self.transfers.completed.wait_until(|| self.transfers.has_only_mirrors_left()).await;
     }
 
     /// Proposes a planned change, until some change is accepted. [`Upkeep::wait_for_transfers`] must have returned.
@@ -204,7 +194,7 @@ impl Upkeep {
 
     async fn run_ballot(&self) -> Result<Option<Rc<Configuration>>, JoinError> {
         let Some(change) = self.proposal.borrow().clone() else { return Ok(None) };
-        // Each epoch takes a slot per live lease, until the previous ones are released. A batch takes
+        // Each epoch takes a slot per live lease, until the previous ones are released. A round of moves takes
         // two epochs, and an eviction must always find room. The oldest member has the most leases.
         let table = self.transfers.lease_tables.get_table(0).await?;
         let (live_count, epoch_count) =
@@ -225,22 +215,18 @@ impl Upkeep {
 
     async fn maintain_pool(&self, joiner: &Joiner) -> Result<Infallible, JoinError> {
         let veto = joiner.veto.maintain_report(joiner, &self.lease).map(Ok);
-        let (plan, readmission) = (self.advance_plan(joiner), self.readmit_servers(joiner));
+        let (plan, readmission) = (self.advance_plan(), self.readmit_servers(joiner));
         try_join4(veto, plan, readmission, self.make_room_for_backups()).await?;
         std::future::pending().await
     }
 
     /// Completes the transfers, and then proposes the next step of a drain, a rebalancing, a growth or a seal.
-    async fn advance_plan(&self, joiner: &Joiner) -> Result<(), JoinError> {
+    async fn advance_plan(&self) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
-        let started_at = fabric.get_time();
-        let skips_moves =
-            fabric.has_bug(SeededBug("move-lowers-copy-count")) && configuration.has_moves();
-        while !self.transfers.are_complete() && !skips_moves {
-            let has_rejoined = joiner.has_rejoined(configuration.epoch);
-            if !self.transfers.run_background_step(has_rejoined).await?
-                && !self.transfers.are_complete()
-            {
+        let has_mirrors = configuration.transfers.iter().any(Transfer::is_mirror);
+        let skips_copies = has_mirrors && fabric.has_bug(SeededBug("move-lowers-copy-count"));
+        while !self.transfers.are_complete() && !skips_copies {
+            if !self.transfers.run_background_step().await? && !self.transfers.are_complete() {
                 let interval = TRANSFER_POLL_INTERVAL + fabric.get_round_trip();
                 self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
             }
@@ -249,22 +235,12 @@ impl Upkeep {
             self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
             self.propose_unless_proposing(self.lease.prepare_return(seal).await?);
         } else if configuration.has_unfinished_plan() {
-            let starts_moves = configuration.transfers.first().is_some_and(Transfer::is_precopy);
-            if !configuration.has_moves() {
-                self.wait_between_batches(joiner, starts_moves, fabric.get_time() - started_at)
-                    .await?;
+            self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
+            if !self.has_moves {
+                self.wait_for_backlogs(MAX_MOVE_WAIT).await?;
             }
-            self.propose_unless_proposing(match starts_moves {
-                true => {
-                    // The probes of every worker would delay the drain.
-                    let change = pin!(self.drain.wait_for_request());
-                    match select(change, pin!(choose_move_count(&self.lease))).await {
-                        Either::Left(_) => return Ok(()),
-                        Either::Right((count, _)) => Change::StartMoves { move_count: count? },
-                    }
-                }
-                false => Change::Advance,
-            });
+            let change = if has_mirrors { Change::StartMoves } else { Change::Advance };
+            self.propose_unless_proposing(change);
         }
         Ok(())
     }
@@ -289,6 +265,7 @@ impl Upkeep {
         // evicted again at once.
         let accepts_slow =
             !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
+        let catch_ups = CatchUps::default();
         let probe = async |(index, evicted): (usize, &EvictedServer)| {
             let address = &joiner.locate_evicted(&self.lease, evicted).await;
             if (accepts_slow || !check_slow_candidate(&self.lease, address).await?)
@@ -298,9 +275,8 @@ impl Upkeep {
                     fabric.count_event("readmission_vetoed");
                     return Ok(());
                 }
-                self.propose_unless_proposing(
-                    prepare_readmission(&self.lease, &evicted.address, address).await?,
-                );
+                let change = prepare_readmission(&self.lease, &evicted.address, address).await?;
+                self.propose_unless_proposing(catch_ups.join_change(&self.lease, change).await);
             } else {
                 fabric.count_event("slow_server_refused");
                 tracing::debug!(address, "an evicted server is too slow to be admitted");
@@ -357,28 +333,6 @@ impl Upkeep {
         }
     }
 
-    /// Leaves the sessions most of the time, if the next change stops them. They have already run
-    /// for `copy_time`, during the precopies.
-    async fn wait_between_batches(
-        &self,
-        joiner: &Joiner,
-        starts_moves: bool,
-        copy_time: Duration,
-    ) -> Result<(), JoinError> {
-        let fabric = &self.lease.fabric;
-        let stall = joiner.get_last_write_stall().min(MAX_COUNTED_STALL);
-        if starts_moves {
-            fabric.sleep(stall).await;
-            if self.is_session || self.count_live_leases().await? > 1 {
-                fabric
-                    .sleep((stall * (SESSION_TO_STALL_RATIO - 1)).saturating_sub(copy_time))
-                    .await;
-            }
-        }
-        self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
-        self.wait_for_backlogs(MAX_BATCH_WAIT).await
-    }
-
     /// Waits until no worker reports a backlog, for at most `timeout`. Each change adds to
     /// the backlogs, and near the peak rate they would never clear (journal/moves.md).
     async fn wait_for_backlogs(&self, timeout: Duration) -> Result<(), JoinError> {
@@ -394,10 +348,6 @@ impl Upkeep {
         fabric.run_with_timeout(timeout, poll_reports).await.unwrap_or(Ok(()))
     }
 
-    async fn count_live_leases(&self) -> Result<usize, JoinError> {
-        self.transfers.lease_tables.count_live().await
-    }
-
     fn propose_unless_proposing(&self, change: Change) {
         if self.proposal.borrow().is_none() {
             self.propose_change(change);
@@ -411,7 +361,7 @@ impl Upkeep {
         interval: Duration,
         max_interval: Duration,
     ) -> Result<(), JoinError> {
-        let live_count = self.count_live_leases().await?;
+        let live_count = self.transfers.lease_tables.count_live().await?;
         let mean = (interval * live_count as u32).min(max_interval);
         sleep_randomly(&self.lease.fabric, 2 * mean).await;
         Ok(())

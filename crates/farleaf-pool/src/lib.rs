@@ -12,6 +12,7 @@ mod join;
 mod lock;
 mod lock_list;
 mod mailbox;
+mod mirrors;
 mod progress_report;
 mod recovery;
 mod round_trips;

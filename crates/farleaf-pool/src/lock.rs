@@ -6,7 +6,7 @@ use std::rc::Rc;
 use farleaf_fabric::{Address, LeaseId, Purpose, ReplyData, SeededBug, Ticket};
 use farleaf_membership::ZERO_WORD;
 
-use crate::layout::lock_word::{CACHED_BIT, ROLLBACK_BIT, get_lock_holder};
+use crate::layout::lock_word::{CACHED_BIT, ROLLBACK_BIT, WRITTEN, get_lock_holder};
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock_list::{ListedRecord, Record};
 use crate::session::{Patch, Session, wait_for_reply};
@@ -109,7 +109,12 @@ impl Session {
 
     /// Tries to lock `node` and reads its first `read_length` bytes, in one round trip. A lock of
     /// an ended lease is taken over, after that lease is fenced and its commit rolled back.
+    ///
+    /// It stays pending for a node whose replicas change in the next epoch, which follows at once.
     pub async fn try_lock(self: &Rc<Self>, node: NodeId, read_length: usize) -> LockAttempt {
+        if self.supervisor.is_moving(node) {
+            return std::future::pending().await;
+        }
         let record = self.list_record(self.get_shard(node).primary, self.create_record(node)).await;
         let own_word = self.lease.id.0;
         let mut expected_word = 0;
@@ -156,6 +161,7 @@ impl Session {
     /// is half full, so the holder of such a lock must not wait for anything but replies.
     #[inline]
     pub fn post_lock(self: &Rc<Self>, node: NodeId) -> Option<PostedLock> {
+        debug_assert!(!self.supervisor.is_moving(node), "{node:?} is locked during its move");
         let reserved_count = self.get_lock_budget();
         let primary = self.get_shard(node).primary;
         let record = self.try_list_record(primary, self.create_record(node), reserved_count)?;
@@ -197,7 +203,10 @@ impl Session {
     /// So the replicas of a linked node without one are equal. A lock word never returns to a fenced lease, so the
     /// swap proves that nobody else has written the node since the read of the mark.
     pub(crate) async fn free_idle_lock(&self, node: NodeId, holder: LeaseId) -> bool {
-        if !self.has_node(node) || !self.supervisor.is_writable(node) {
+        // A mirror has no marks, and may have got a commit before the backup.
+        let has_mirror = self.get_mirror(node).is_some()
+            && !self.fabric.has_bug(SeededBug("free-mirrored-lock"));
+        if !self.has_node(node) || !self.supervisor.is_writable(node) || has_mirror {
             return false;
         }
         let backup = self.get_shard(node).backup;
@@ -207,7 +216,7 @@ impl Session {
         if word & !CACHED_BIT != holder.0 {
             return word == 0;
         }
-        let is_idle = wait_for_reply(mark).await.get_word(0) == 0
+        let is_idle = wait_for_reply(mark).await.get_word(0) <= WRITTEN
             || self.fabric.has_bug(SeededBug("steal-without-rollback"));
         let is_freed =
             is_idle && wait_for_reply(self.swap_lock_word(node, word, 0)).await.get_word(0) == word;
@@ -226,16 +235,25 @@ impl Session {
             && !self.fabric.has_bug(SeededBug("roll-back-before-copy"))
     }
 
-    /// Overwrites the backup with the primary's `image`. No reader has seen what only the backup
-    /// holds, so discarding it is safe. During a re-replication the copier writes the same bytes.
+    /// Overwrites the backup and any mirror with the primary's `image`. No reader has seen what only they
+    /// hold, so discarding it is safe. During a re-replication the copier writes the same bytes.
     async fn roll_back(&self, node: NodeId, image: &[u8]) {
         self.fabric.count_event("lock_rolled_back");
         if self.needs_copy_before_rollback(node) {
             self.wait_until_writable(node).await;
         }
         if !self.fabric.has_bug(SeededBug("steal-without-rollback")) {
-            let patches = [Patch::new(0, image)];
-            wait_for_reply(self.write_patches(self.get_shard(node).backup, node, patches)).await;
+            let (geometry, backup) =
+                (self.lease.configuration.geometry, self.get_shard(node).backup);
+            // A lease of release 0.5.0 has left no mark on a stale backup.
+            if self.supervisor.get_commit_log().is_tracked(geometry.get_shard(node)) {
+                self.get_link(backup).compare_and_swap(
+                    geometry.locate_lock(backup.extent, node),
+                    0,
+                    WRITTEN,
+                );
+            }
+            self.write_secondaries(node, [Patch::new(0, image)]).wait_for_writes().await;
         }
         self.swap_lock_word(node, self.lease.id.0 | ROLLBACK_BIT, self.lease.id.0);
     }

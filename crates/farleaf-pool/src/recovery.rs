@@ -342,6 +342,10 @@ impl Session {
             {
                 return;
             }
+            if self.supervisor.is_moving(node) {
+                let Err(_) = self.supervisor.free_moving_lock(node, word).await else { return };
+                return std::future::pending().await;
+            }
             // The lock is not held during this wait, so a writer can take it over and have its group copied first.
             if self.needs_copy_before_rollback(node) {
                 self.fabric.count_event("rollback_deferred");

@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::contact::{list_leases, send_call};
-use crate::copy::{get_shard_range, list_incomplete_groups, list_lock_words};
+use crate::copy::{list_incomplete_groups, list_shard_locks};
 use crate::error::JoinError;
 use crate::lease::Lease;
 use crate::lease_tables::LeaseTables;
@@ -114,15 +114,15 @@ async fn revoke_partial_leases(lease: &Lease) -> Result<(), JoinError> {
 }
 
 async fn roll_forward_shard(lease: &Lease, shard: usize) -> Result<(), JoinError> {
-    let lock_words = list_lock_words(lease, get_shard_range(lease, shard)).await?;
+    let lock_words =
+        list_shard_locks(lease, shard, lease.configuration.shards[shard].primary).await?;
     let mut nodes: Vec<_> = lock_words.into_iter().map(|(node, _)| node).collect();
-    // A group that is not on its new backup, or is on the target of a move, has taken no commit since that
-    // transfer began. Its primary stays as it is.
-    for transfer in lease.configuration.transfers.iter().filter(|it| it.shard == shard) {
+    // A group that is not on its new backup has taken no commit since that transfer began. Its primary stays as it is.
+    let transfers = lease.configuration.transfers.iter();
+    for transfer in transfers.filter(|it| it.shard == shard && it.fills_replica()) {
         if !nodes.is_empty() && !lease.fabric.has_bug(SeededBug("roll-forward-ignores-transfers")) {
-            let tables =
-                list_incomplete_groups(lease, &transfer.to_move().unwrap_or(*transfer)).await?;
-            nodes.retain(|node| tables.contains(&node.get_table()) != transfer.fills_replica());
+            let tables = list_incomplete_groups(lease, transfer).await?;
+            nodes.retain(|node| !tables.contains(&node.get_table()));
         }
     }
     let roll_forward = async |node| roll_forward_node(lease, shard, node).await;

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use farleaf_fabric::{Epoch, Incarnation};
 
 use crate::configuration::{
-    Configuration, FormerMember, FormerReplica, MAX_ENCODED_BYTES, MAX_EVICTED_ADDRESSES, Member,
-    Purpose, Replica, Role, Transfer,
+    Configuration, FormerMember, FormerReplica, MAX_EVICTED_ADDRESSES, Member, Purpose, Replica,
+    Role, Transfer,
 };
 use crate::error::ChangeError;
 
@@ -66,11 +66,12 @@ impl Configuration {
             self.shards.iter().map(|it| !it.has_backup() && !self.needs_salvage()).collect();
         self.forget_former_replicas(|shard| !filled.contains(&shard) && !is_read_only[shard]);
         while !self.former_members.is_empty()
-            && (self.former_members.len() > MAX_EVICTED_ADDRESSES
-                || postcard::to_stdvec(self).expect("a Vec accepts every write").len()
-                    > MAX_ENCODED_BYTES)
+            && (self.former_members.len() > MAX_EVICTED_ADDRESSES || self.is_oversized())
         {
-            self.former_members.remove(0);
+            // A stale member only saves copies.
+            if self.stale_members.pop().is_none() {
+                self.former_members.remove(0);
+            }
         }
     }
 

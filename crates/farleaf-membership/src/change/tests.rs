@@ -55,7 +55,12 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
         assert!(!shard.has_backup() || assigned.insert(identify(&new, shard.backup)));
         assert!(!shard.has_backup() || shard.primary.member != shard.backup.member);
     }
-    for transfer in new.transfers.iter().filter(|it| it.is_precopy() || is_move(it)) {
+    for transfer in new.transfers.iter().filter(|it| it.is_mirror() || it.is_move()) {
+        if transfer.purpose == Purpose::Promote
+            && transfer.target == new.shards[transfer.shard].backup
+        {
+            continue;
+        }
         assert!(assigned.insert(identify(&new, transfer.target)));
         assert_eq!(new.shards[transfer.shard].get_role(transfer.target.get_member_index()), None);
     }
@@ -67,7 +72,7 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
     );
     let is_planned = !matches!(change, Change::Evict { .. });
     for (index, (before, after)) in old.shards.iter().zip(&new.shards).enumerate() {
-        let moved = old.transfers.iter().find(|it| it.shard == index && is_planned && is_move(it));
+        let moved = old.transfers.iter().find(|it| it.shard == index && is_planned && it.is_move());
         let complete: Vec<_> = [before.primary, before.backup]
             .into_iter()
             .chain(moved.map(|transfer| transfer.target))
@@ -78,18 +83,16 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
             assert!(!is_planned || !before.has_backup(), "a planned change lowered the copy count");
             assert!(new.transfers.iter().any(|it| it.target == after.backup));
         }
-        assert!(!after.has_backup() || identify(&new, after.backup) != complete[0]);
+        // Only a promotion has freed the locks on the primary.
+        let is_promoted = moved.is_some_and(|transfer| transfer.purpose == Purpose::Promote);
+        assert!(!after.has_backup() || identify(&new, after.backup) != complete[0] || is_promoted);
     }
     Ok(new)
 }
 
-fn is_move(transfer: &Transfer) -> bool {
-    matches!(transfer.purpose, Purpose::Move(_))
-}
-
 fn plan_step(configuration: &Configuration) -> Change {
-    match configuration.transfers.first().is_some_and(Transfer::is_precopy) {
-        true => Change::StartMoves { move_count: 5 },
+    match configuration.transfers.first().is_some_and(Transfer::is_mirror) {
+        true => Change::StartMoves,
         false if configuration.seal.is_some() => Change::ReturnShards,
         false => Change::Advance,
     }

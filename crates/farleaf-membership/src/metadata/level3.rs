@@ -115,7 +115,9 @@ enum StoredChange {
 }
 
 pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
-    let stored: StoredConfiguration = postcard::from_bytes(body).ok()?;
+    let mut stored: StoredConfiguration = postcard::from_bytes(body).ok()?;
+    // Its writers did not write to the target of a move, so its moves start again.
+    stored.transfers.retain(|transfer| !transfer.is_mirror() && !transfer.is_move());
     Some(Configuration {
         level: FormatLevel::LEVEL_3,
         level3_body: Some(Arc::from(body)),
@@ -140,6 +142,7 @@ pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
         seal: None,
         peak_shard_count: 0,
         is_separating_zones: false,
+        stale_members: Vec::new(),
         restore: Default::default(),
     })
 }
@@ -206,10 +209,7 @@ mod tests {
         assert_eq!(configuration.loss_record, Some(LossRecord { head_word: 30, range_count: 31 }));
         assert_eq!(configuration.recovery.unwrap().owner, 40);
         let purposes: Vec<_> = configuration.transfers.iter().map(|it| it.purpose).collect();
-        assert_eq!(
-            format!("{purposes:?}"),
-            "[Replicate, Precopy(Primary), Move(Backup), Clear, Reset]"
-        );
+        assert_eq!(format!("{purposes:?}"), "[Replicate, Clear, Reset]");
         assert_eq!(configuration.evicted_servers[0].address, "m3");
         assert_eq!(configuration.newer_server.as_deref(), Some("m4"));
         assert_eq!(configuration.former_members[0].replicas[0].extent, 9);

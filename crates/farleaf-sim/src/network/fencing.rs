@@ -7,13 +7,10 @@ use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::{RequestHeader, Verb, WORD_BYTES};
 use farleaf_fabric::{Address, Incarnation, LeaseId, Region};
 use farleaf_memory::{Memory, RedoLog};
-use farleaf_pool::is_commit_mark;
+use farleaf_pool::get_lock_holder;
 use rustc_hash::FxHashMap;
 
 use super::{Network, ServerId};
-
-/// The bits of a lock word that name its holder.
-const LEASE_MASK: u64 = u64::MAX >> 2;
 
 /// A lock word that names a lease.
 #[derive(Clone, Copy, Debug)]
@@ -100,11 +97,7 @@ impl Network {
         let read_word = |&(server, offset): &(ServerId, u64)| {
             let address = Address { region: Region::Data, offset };
             let word = self.get_memory(server)?.get_words(address, WORD_BYTES)?[0].load(Relaxed);
-            (word != 0 && !is_commit_mark(word)).then_some(LockWord {
-                server,
-                offset,
-                holder: LeaseId(word & LEASE_MASK),
-            })
+            get_lock_holder(word).map(|holder| LockWord { server, offset, holder })
         };
         self.fencing.lock_words.iter().filter_map(read_word).collect()
     }
@@ -121,10 +114,7 @@ impl Network {
             return;
         }
         self.fencing.lock_words.insert((server, address.offset));
-        let holder = LeaseId(expected & LEASE_MASK);
-        if holder.0 == 0 || holder == lease || is_commit_mark(expected) {
-            return;
-        }
+        let Some(holder) = get_lock_holder(expected).filter(|&it| it != lease) else { return };
         // A server of an older epoch is either evicted or about to end all of its leases.
         let memories = self.servers.iter().filter_map(|other| other.memory.as_ref());
         let is_holder_live = memories

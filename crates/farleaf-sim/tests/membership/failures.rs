@@ -42,7 +42,7 @@ fn sessions_resume_within_1_s_of_a_pause_or_partition_and_the_server_returns() {
         pool.network.set_server_paused(server, false);
         let status = pool.wait_until_stable(4);
         assert!(status.has_reserve && status.evicted_servers.is_empty(), "{status:?}");
-        assert!(pool.get_event_count("former_member_reset") > 0);
+        assert!(pool.get_event_count("shard_caught_up") > 0);
         pool.check_writes();
     }
 }

@@ -15,6 +15,7 @@ use farleaf_membership::{
     self, Configuration, JoinError, Joiner, Lease, Recovery, RecoveryError, Replica, Status,
     Supervisor,
 };
+use farleaf_pool::layout::lock_word::WRITTEN;
 use farleaf_pool::layout::{NODE_BYTES, NodeId};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::{HostId, Network, NetworkOptions, ServerId};
@@ -128,13 +129,31 @@ impl Worker {
             self.lost_write_count.update(|count| count + 1);
         }
         supervisor.clone().wait_until_writable(node).await;
-        for replica in [replicas.backup, replicas.primary] {
+        let write_replica = async |replica| {
             if acknowledged == 0 {
                 get_link(replica).write(locate(replica, table_node), own_table.as_bytes());
             }
             let words = [value + 1, node.0.into()].map(u64::to_le_bytes);
-            get_link(replica).write(locate(replica, node), words.as_flattened()).await?;
+            get_link(replica).write(locate(replica, node), words.as_flattened()).await
+        };
+        let (geometry, backup) = (configuration.geometry, replicas.backup);
+        if supervisor.get_commit_log().is_tracked(shard) {
+            for node in [table_node, node] {
+                get_link(backup).write_word(geometry.locate_lock(backup.extent, node), WRITTEN);
+            }
         }
+        write_replica(backup).await?;
+        if let Some(&Some(mirror)) = supervisor.list_mirrors().get(shard) {
+            let copy_word =
+                get_link(backup).read(geometry.locate_copy_word(backup.extent, node), 8);
+            if copy_word.await?.get_word(0) == mirror.announcement {
+                if supervisor.complete_mirrored_group(table_node).await.is_err() {
+                    std::future::pending::<()>().await;
+                }
+                write_replica(mirror.replica).await?;
+            }
+        }
+        write_replica(replicas.primary).await?;
         self.acknowledged.borrow_mut().insert(shard, value + 1);
         Ok(())
     }

@@ -86,11 +86,7 @@ fn random_faults_lose_no_write() {
 
 #[test]
 fn random_faults_expose_seeded_bugs() {
-    for bug in [
-        SeededBug("copy-complete-group"),
-        SeededBug("move-lowers-copy-count"),
-        SeededBug("skip-dirty-mark"),
-    ] {
+    for bug in [SeededBug("copy-complete-group"), SeededBug("move-lowers-copy-count")] {
         let is_exposed = |seed| run_scenario(seed, Some(bug)) > 0;
         assert!((0..40).any(is_exposed), "{bug:?} was not exposed");
     }

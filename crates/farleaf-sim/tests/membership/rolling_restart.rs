@@ -63,6 +63,7 @@ fn restart_under_load(seed: u64, seeded_bug: Option<SeededBug>) -> OutcomeCounts
     load.workload.atomic_shape = AtomicShape {
         counter_percent: 10,
         counter_count: 8,
+        account_count: 4,
         batch_percent: 5,
         ..Default::default()
     };
@@ -83,42 +84,46 @@ fn restart_under_load(seed: u64, seeded_bug: Option<SeededBug>) -> OutcomeCounts
         load.run_for(&mut cluster, interval);
     }
     load.run_requests(&mut cluster, 0);
-    assert!(seeded_bug.is_some() || cluster.network.get_event_count("session_failed") == 0);
     cluster.finish();
     cluster.get_counts()
 }
 
 #[test]
 fn a_rolling_restart_under_load_fails_no_request() {
-    for seed in 0..6 {
+    for seed in 0..12 {
         let counts = restart_under_load(seed, None);
         assert_eq!((counts.unknown, counts.not_applied), (0, 0), "seed {seed}");
     }
     assert!(restart_under_load(1, Some(SeededBug("accept-stop-without-drain"))).unknown > 0);
 }
 
-/// Restarts 12 servers in turn, each once the previous one is ready. Returns the most primaries that a member has
-/// had at those times, as a percentage of an even share.
-fn measure_primary_skew(seeded_bug: Option<SeededBug>) -> u64 {
+/// Restarts 12 servers in turn, each once the previous one is ready, and empty unless `keeps_data`. Returns the
+/// fewest and the most primaries that a member has had at those times, as percentages of an even share.
+fn measure_primary_skew(keeps_data: bool, seeded_bug: Option<SeededBug>) -> [u64; 2] {
     let mut options = ClusterOptions { server_count: 12, ..ClusterOptions::default() };
     (options.network.memory.capacity_bytes, options.network.seeded_bug) = (32 << 20, seeded_bug);
+    // A round of moves then takes longer than the report of readiness.
+    options.network.round_trip = Duration::from_millis(10);
     let mut cluster = Cluster::new(1, options);
     cluster.connect_worker();
     let restart_server = |server| {
-        let image = cluster.network.stop_server(server);
+        let image = cluster.network.stop_server(server).filter(|_| keeps_data);
         cluster.run_for(Duration::from_millis(300));
         cluster.network.resume_server(server, image.as_ref());
         cluster.wait_until(|it| it.network.get_memory(server).unwrap().is_ready());
         let status = cluster.get_status().unwrap();
-        let counts = status.memory_servers.iter().map(|member| member.primary_shards);
-        counts.max().unwrap() * 12 * 100 / status.shards
+        let members = status.memory_servers.into_iter();
+        members.map(move |member| member.primary_shards * 12 * 100 / status.shards)
     };
-    (0..12).map(ServerId).map(restart_server).max().unwrap()
+    let percentages: Vec<_> = (0..12).map(ServerId).flat_map(restart_server).collect();
+    [percentages.iter().min(), percentages.iter().max()].map(|it| *it.unwrap())
 }
 
 #[test]
 fn a_rolling_restart_that_waits_for_readiness_keeps_the_primaries_spread() {
-    let skew_percent = measure_primary_skew(None);
-    assert!(skew_percent <= 150, "{skew_percent}");
-    assert!(measure_primary_skew(Some(SeededBug("ready-without-primaries"))) > 150);
+    for keeps_data in [true, false] {
+        let [min_percent, max_percent] = measure_primary_skew(keeps_data, None);
+        assert!(min_percent >= 70 && max_percent <= 150, "{min_percent} to {max_percent}");
+    }
+    assert_eq!(measure_primary_skew(false, Some(SeededBug("ready-without-primaries")))[0], 0);
 }

@@ -233,7 +233,6 @@ fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
 /// Loses `VICTIM` under load, checks the time that this costs, and returns the fleet.
 fn check_loss(inject_fault: impl FnOnce(&mut Network)) -> Fleet {
     const LEAD_TIME: Duration = Duration::from_millis(300);
-    // With this capacity, a readmission takes one batch of moves.
     let (mut fleet, normal_p99) = Fleet::start_large_pool(Some(4 << 30));
     fleet.start_step(LARGE_POOL_RATE, LEAD_TIME + 5 * SECOND, SECOND);
     fleet.cluster.run_for(LEAD_TIME);

@@ -112,11 +112,11 @@ fn stalled_links_and_crashes_leave_equal_replicas_and_a_linearizable_history() {
     }
 }
 
-/// The link to a new server stalls while shards are copied to it, so no dirty mark arrives there.
+/// The link to a new server stalls while shards are copied to it, so no write arrives there.
 #[test]
-fn a_write_during_a_precopy_waits_for_its_dirty_mark() {
+fn a_write_to_a_mirrored_shard_waits_for_its_mirror() {
     for seed in 0..12 {
-        let mut cluster = Cluster::new(seed, create_options(Some(4), 4));
+        let mut cluster = Cluster::new(seed, create_options(Some(4), 7));
         let writer = cluster.connect_worker();
         load_entries(&mut cluster, writer, 0..1600);
         let (addresses, new) =
@@ -124,7 +124,7 @@ fn a_write_during_a_precopy_waits_for_its_dirty_mark() {
         let (admin, _) = cluster.network.spawn_task(async move |fabric| {
             replace_server(&fabric, &addresses, &addresses[0], &new.get_address()).await
         });
-        cluster.wait_until(|it| it.network.get_event_count("shard_precopied") > seed % 3);
+        cluster.wait_until(|it| it.network.get_event_count("shard_mirrored") > seed % 3);
         let direction = Some(Direction::Requests);
         cluster.network.add_cut(Cut { host: Some(writer), server: Some(new), direction });
         for index in (0..1600).step_by(40) {

@@ -224,7 +224,12 @@ impl BlockWriter {
                     self.prefetch_write(later);
                 }
                 queue.pop_front_if(|write| {
-                    write.ticket.poll_completion(context) && write.ticket.get_data().is_some()
+                    write.ticket.poll_completion(context)
+                        && write.ticket.get_data().is_some()
+                        && match &write.step {
+                            Step::Replicate { commit, .. } => commit.poll_replication(context),
+                            _ => true,
+                        }
                 })
             };
             while let Some(write) = pop_write() {

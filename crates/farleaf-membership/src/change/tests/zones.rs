@@ -179,9 +179,7 @@ fn the_eviction_of_the_largest_zone_fits_its_slot() {
     }
 }
 
-/// journal/zones.md
 #[test]
-#[should_panic(expected = "known issue: a full pool returns its primaries in many rounds")]
 fn a_zone_of_a_pool_without_a_reserve_regains_its_primaries_in_two_rounds() {
     let assignment = ZoneAssignment::new(&Vec::from_iter((0..9).map(|it| create_zone(it % 3))));
     let pool = create_pool(&[10 << 20; 9]).apply(&Change::AssignZones(assignment)).unwrap();
@@ -191,12 +189,9 @@ fn a_zone_of_a_pool_without_a_reserve_regains_its_primaries_in_two_rounds() {
     }
     let mut round_count = 0;
     while pool.has_unfinished_plan() {
-        let change = match plan_step(&pool) {
-            Change::StartMoves { .. } => Change::StartMoves { move_count: pool.transfers.len() },
-            change => change,
-        };
-        pool = apply_checked(&pool, &change).unwrap();
+        pool = apply_checked(&pool, &plan_step(&pool)).unwrap();
         round_count += usize::from(pool.has_moves());
     }
-    assert!(round_count <= 2, "known issue: a full pool returns its primaries in many rounds");
+    assert!(round_count <= 2, "{round_count} rounds");
+    assert!((0..9).all(|member| !Load::new(&pool).lacks_primaries(member)));
 }

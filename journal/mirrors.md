@@ -1,0 +1,55 @@
+# Mirrors, and the catch-up of a returning server
+
+**Problem.** A move marked the groups that took writes as dirty, and copied them again in batches, each of which stopped all writes and took two epochs. A server of 64 GB needed dozens of batches, or hundreds under
+scattered writes. Three modules sized the batches and revoked slow copiers, and a slow link still stopped the writes for 2 to 25 s. A server that had been away for 2 s was reset and filled again.
+
+## Who waits for a copy
+
+| Option | Verdict |
+| --- | --- |
+| A group takes no write until it is on the mirror, as for a new backup | Not built. Scattered writes would need all groups of all mirrors at once, over the link of one server: 16 GB for 256 shards. Fewer mirrors per epoch would bring the batches back. |
+| Writers always write the mirror, and the copier verifies each node afterwards | Not built. It reads everything twice, and never finishes a hot leaf. |
+| The copier takes the node locks | Not built. Holders keep theirs, and `add` has no mailbox. |
+| The copier reads the backup, and announces each group there | Chosen. The write of a commit and its read of the announcement are ordered with the copy on one server, so nobody waits for commits in flight. |
+
+A commit thus waits only while its own group is copied. The groups in flight start at one per copier, and double while they take less than 100 ms. With four copiers, a link of 3 MB/s held 1.4 s of copies, and the writer lost
+its lease. So there are two.
+
+With 64 scattered writes pending and 32 workers, in the simulator:
+
+| Link of the new server | Longest time without a write, with batches | With mirrors | Slowest write |
+| --- | --- | --- | --- |
+| 6.25 MB/s | About 2 s | 0.36 s | 0.39 s |
+| 3 MB/s | About 2 s | 0.67 s | 0.69 s |
+| 3 MB/s, after a fast start | 16 s or more | 0.65 s | 0.69 s |
+
+Those writes soon all wait for the group in flight, since the loop is closed.
+
+## The change of roles
+
+The locks vanish with a primary, and the other two replicas may differ by a commit. The first design compared them after the change, which needs a further state that evictions and recoveries must understand. Instead one epoch without
+writes stays: it rolls back and unlocks the locked nodes, and copies nothing else. So a mirror needs no marks. That work is idempotent, so it has no lock, and the revocation of slow movers is gone.
+
+After that epoch the two replicas are equal and have no lock, so they can also exchange their roles without a copy. That replaced the exchanges of a primary for a backup, which needed free extents: a zone that returns to a full pool
+regains its primaries in one round.
+
+`add` now takes four epochs for up to 1,024 replicas.
+
+## What a returning server has missed
+
+| Option | Result |
+| --- | --- |
+| A control call that hashes a range | Not built. It would be the most robust, but no one-sided verb can do it. |
+| A stamp with the epoch of the last write, for each group | Built first, in the clean word, which writers store anyway. After 5 s of the parcel mix it copied 29 MB for 1.7 MB of new data, of 66 MB on the server. A claim has at most 48 nodes and goes to a random table, so each touches another group. |
+| A flag for each node | Chosen: 5.0 MB in the same run, with all lock words and tables. The removal of a commit mark swaps in 1 instead of 0, so it costs no verb. |
+
+The flags are only on the backup that has replaced the server, whose lock words the copy has zeroed. That drops most rules that stamps need: nothing copies them, no epoch is compared, and the primary has none. The price is that a second
+change of a shard forgets its stale replica. The re-replication is not suspended when the server returns, since that would give a shard two transfers.
+
+With real processes, the four servers of a zone first returned one by one, in 20 epochs. The rebalancing after each moved the shards of the next ones, which then needed full copies. Now one change admits all that answer, no
+rebalancing starts while another stale member is left, and no exchange of roles takes a tracked shard.
+
+## What is checked
+
+An exhaustive model covered the design with stamps and waiting writers, which was not built. Two of its rules remain: read the lock words of the returning server, and zero them only after the copy. The announcement, the flags and the
+epoch of a move are argued in their modules. `scenarios/mirrors.rs` and `scenarios/catch_up.rs` break each rule with a seeded bug.
