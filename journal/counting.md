@@ -12,7 +12,7 @@ A depot's page shows how many parcels it has scanned in the last ten minutes. Wi
 | A reader of its own that sums the entry counts of blocks | It saves the copy of each entry within the worker, but still receives and validates every block. It would repeat the handling of left links, envelopes, lost ranges and admission. Not built. |
 | **A task whose steps are pages of a scan** | It inherits all of that. The only change to the scan is that such a page skips the values in overflow nodes. |
 
-One page after another would take a round trip for each 64 leaves. So the task cuts the range at the fences of a node at level 2, and reads the parts in parallel, with at most 65,536 entries in flight per worker.
+One page after another would take a round trip for each 64 leaves. So the task cuts the range at the fences of a node at level 2, and reads the parts in parallel, with at most 65,536 entries in flight per worker. At first the parts of all counts waited for that room in one queue. A count of 1,000 keys then waited for 9,807 of the 10,300 verbs of four long ones, and most of 20 concurrent counts timed out. With at most 16 queued parts per count it still waited for 7,105. There is no queue now: each count reads as many parts as its equal share allows.
 
 The estimate cuts the range level by level, and keeps 64 parts of each level, one from each stratum. It then counts its 64 parts exactly. Any set of cuts partitions the range, so a stale parent or a missing downlink adds variance but no bias.
 

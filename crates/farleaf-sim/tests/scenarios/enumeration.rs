@@ -202,3 +202,23 @@ fn a_count_and_a_listing_outlive_a_memory_server() {
         );
     }
 }
+
+#[test]
+fn a_short_count_does_not_wait_for_the_end_of_long_ones() {
+    let mut cluster = Cluster::new(1, create_options(Some(64), 64));
+    let worker = cluster.connect_worker();
+    (0..6).for_each(|part| load_entries(&mut cluster, worker, part * 25_000..(part + 1) * 25_000));
+    let request = Request::Count { range: ALL_KEYS, exact_limit: u64::MAX };
+    let (_, long_verb_count) =
+        count_verbs(&mut cluster, worker, |it| it.execute(worker, request.clone()));
+    (0..4).for_each(|_| _ = cluster.submit(worker, request.clone()));
+    cluster.run_verbs(worker, 200);
+    let (result, verb_count) = count_verbs(&mut cluster, worker, |it| {
+        count_entries(it, worker, create_range(0..1000), u64::MAX)
+    });
+    assert_eq!(result, (1000, true));
+    assert!(
+        verb_count < 2 * long_verb_count,
+        "{verb_count} verbs, and a long count has {long_verb_count}"
+    );
+}

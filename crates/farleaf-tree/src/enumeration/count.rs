@@ -5,7 +5,8 @@
 
 use std::mem;
 
-use futures::future::{join_all, try_join_all};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 
 use super::Enumerator;
 use crate::format::node::ROOT;
@@ -16,6 +17,8 @@ use crate::routes::fences::list_fences;
 /// The limit of the first page of a count and of the pages of a sample, which are a few leaves.
 const SHORT_PAGE_ENTRIES: usize = 512;
 const LONG_PAGE_ENTRIES: usize = 4096;
+/// The requests of a worker share this limit on their parallel pages equally, but each may read one.
+const MAX_PARALLEL_ENTRIES: usize = 64 << 10;
 /// An estimate reads this many nodes of each level.
 const SAMPLE_COUNT: usize = 64;
 
@@ -52,8 +55,8 @@ impl Enumerator {
         let root = self.retry_read(id, async || self.routes.read_node(ROOT).await).await;
         let (mut parts, mut scale) = (vec![span], 1.0);
         for level in (1..=root.map_or(1, |root| root.level)).rev() {
-            let children = join_all(parts.into_iter().map(|part| self.cut_span(id, part, level)));
-            parts = children.await.concat();
+            let cut_part = async |part| Ok(self.cut_span(id, part, level).await);
+            parts = self.map_parts(parts, SHORT_PAGE_ENTRIES, cut_part).await?.concat();
             if parts.len() > SAMPLE_COUNT {
                 scale *= parts.len() as f64 / SAMPLE_COUNT as f64;
                 parts = self.choose_sample(&parts);
@@ -74,10 +77,10 @@ impl Enumerator {
 
     /// Cuts `span` at the fences of its highest node at `level`, and returns the parts in descending order.
     async fn cut_span(&self, id: RequestId, mut span: Span, level: u8) -> Vec<Span> {
-        let _permit = self.entry_permits.acquire(SHORT_PAGE_ENTRIES).await;
         let fences =
             self.retry_read(id, async || list_fences(&self.routes, level, &span, true).await);
         let fences = fences.await.unwrap_or_default();
+        self.routes.worker.pending.record_progress(id);
         let cut_part =
             |fence: Bytes| Span { low: fence.clone(), high: mem::replace(&mut span.high, fence) };
         let mut parts: Vec<_> = fences.into_iter().map(cut_part).collect();
@@ -94,12 +97,30 @@ impl Enumerator {
         let count_part = async |part| {
             let (mut span, mut count) = (Some(part), 0);
             while let Some(whole) = span {
-                let _permit = self.entry_permits.acquire(page_limit).await;
                 let (page, rest) = self.read_page(id, whole, true, page_limit).await?;
                 (span, count) = (rest, count + page.len() as u64);
             }
             Ok(count)
         };
-        Ok(try_join_all(parts.into_iter().map(count_part)).await?.into_iter().sum())
+        Ok(self.map_parts(parts, page_limit, count_part).await?.into_iter().sum())
+    }
+
+    /// Runs `read_part` on as many of `parts` at a time as the share of this request has pages of `page_limit`.
+    async fn map_parts<T>(
+        &self,
+        parts: Vec<Span>,
+        page_limit: usize,
+        read_part: impl AsyncFn(Span) -> Result<T, Error>,
+    ) -> Result<Vec<T>, Error> {
+        let (mut parts, mut running, mut results) =
+            (parts.into_iter(), FuturesOrdered::new(), Vec::new());
+        loop {
+            let share = (MAX_PARALLEL_ENTRIES / page_limit).div_ceil(self.running_count.get());
+            running.extend(
+                parts.by_ref().take(share.saturating_sub(running.len())).map(|it| read_part(it)),
+            );
+            let Some(result) = running.next().await else { return Ok(results) };
+            results.push(result?);
+        }
     }
 }

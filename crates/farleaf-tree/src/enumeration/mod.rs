@@ -9,10 +9,11 @@
 mod count;
 mod listing;
 
+use std::cell::Cell;
 use std::ops::Bound;
 use std::rc::Rc;
 
-use farleaf_fabric::{Purpose, Semaphore};
+use farleaf_fabric::Purpose;
 
 use crate::entries::Entries;
 use crate::key::{copy_bytes, join_key};
@@ -20,24 +21,23 @@ use crate::pending::RequestId;
 use crate::request::{Error, KeyRange, Request, Response, Span};
 use crate::routes::Routes;
 
-/// Bounds the entries that the parallel pages of all counts of a worker request together.
-const MAX_PARALLEL_ENTRIES: usize = 64 << 10;
 const MAX_READ_COUNT: u32 = 4;
 
 pub(crate) struct Enumerator {
     routes: Rc<Routes>,
-    entry_permits: Rc<Semaphore>,
+    running_count: Cell<usize>,
 }
 
 impl Enumerator {
     pub(crate) fn new(routes: Rc<Routes>) -> Rc<Self> {
-        Rc::new(Self { routes, entry_permits: Semaphore::new(MAX_PARALLEL_ENTRIES) })
+        Rc::new(Self { routes, running_count: Cell::new(0) })
     }
 
     /// Starts a [`Request::Count`] or a [`Request::ListKeys`].
     pub(crate) fn start_request(self: &Rc<Self>, id: RequestId, request: Request) {
         // Requests that counted as running reads could keep their own steps from being admitted.
         self.routes.worker.pending.mark_waiting(id);
+        self.running_count.update(|count| count + 1);
         let enumerator = self.clone();
         self.routes.spawner.spawn(Purpose::Scan.instrument(async move {
             let result = match request {
@@ -49,6 +49,7 @@ impl Enumerator {
                 }
                 _ => unreachable!("{request:?} enumerates no keys"),
             };
+            enumerator.running_count.update(|count| count - 1);
             enumerator.routes.worker.pending.complete(id, result, None);
         }));
     }
