@@ -152,6 +152,9 @@ pub(crate) struct Record {
     pub(crate) entry_count: u64,
     /// The length of the timed period, up to its last completion.
     pub(crate) elapsed_seconds: f64,
+    /// The timed operations that ended after the duration of their step.
+    #[serde(default)]
+    pub(crate) drained_count: u64,
     pub(crate) cpu_seconds: f64,
     pub(crate) kinds: [KindRecord; Kind::VARIANT_COUNT],
     pub(crate) timeline: Vec<SecondRecord>,
@@ -169,6 +172,12 @@ impl Record {
 
     pub(crate) fn count_operations(&self) -> u64 {
         Kind::COUNTED.iter().map(|&kind| self.get_kind(kind).latency_us.get_count()).sum()
+    }
+
+    /// Returns the operations per second within the `duration` of the step, or within its part that was run.
+    pub(crate) fn get_operation_rate(&self, duration: Duration) -> f64 {
+        let seconds = self.elapsed_seconds.min(duration.as_secs_f64()).max(f64::MIN_POSITIVE);
+        (self.count_operations() - self.drained_count) as f64 / seconds
     }
 
     /// Returns the highest latency at `quantile` among the operation types, in seconds.
@@ -202,6 +211,7 @@ impl Record {
         self.findings.merge(other.findings);
         self.entry_count += other.entry_count;
         self.elapsed_seconds = self.elapsed_seconds.max(other.elapsed_seconds);
+        self.drained_count += other.drained_count;
         self.cpu_seconds += other.cpu_seconds;
         for (kind, added) in self.kinds.iter_mut().zip(&other.kinds) {
             kind.latency_us.merge(&added.latency_us);
@@ -232,5 +242,23 @@ impl FromIterator<Record> for Record {
         let mut total = Self::default();
         records.into_iter().for_each(|record| total.merge(record));
         total
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the record of a generator that ends `drained_count` of its 1,000 lookups after the step.
+    fn create_record(elapsed_seconds: f64, drained_count: u64) -> Record {
+        let mut record = Record { elapsed_seconds, drained_count, ..Record::default() };
+        (0..1000).for_each(|_| record.kinds[Kind::Lookup as usize].latency_us.record(1));
+        record
+    }
+
+    #[test]
+    fn a_generator_that_ends_late_lowers_the_rate_only_by_its_late_operations() {
+        let record = Record::from_iter([create_record(10.0, 0), create_record(110.0, 400)]);
+        assert_eq!(record.get_operation_rate(Duration::from_secs(10)), 160.0);
     }
 }

@@ -71,6 +71,8 @@ pub(crate) struct StepReport {
     pub(crate) rate: f64,
     pub(crate) duration_seconds: f64,
     warmup_seconds: f64,
+    /// The time from the end of the duration to the last completion.
+    drain_seconds: f64,
     pub(crate) ops_per_second: f64,
     ops_per_second_per_core: f64,
     scanned_entries_per_second: f64,
@@ -218,7 +220,7 @@ impl Report {
         let operation_count = record.count_operations().max(1) as f64;
         // A step that ended during its warm-up has no timed period.
         let seconds = record.elapsed_seconds.max(f64::MIN_POSITIVE);
-        let ops_per_second = record.count_operations() as f64 / seconds;
+        let ops_per_second = record.get_operation_rate(step.duration);
         let map_kinds = |get_value: &dyn Fn(&KindRecord) -> f64| -> ByKind {
             Kind::COUNTED.map(|kind| (kind, get_value(record.get_kind(kind)))).into()
         };
@@ -243,6 +245,7 @@ impl Report {
             rate: step.rate,
             duration_seconds: step.duration.as_secs_f64(),
             warmup_seconds: step.warmup.as_secs_f64(),
+            drain_seconds: (seconds - step.duration.as_secs_f64()).max(0.0),
             ops_per_second,
             ops_per_second_per_core: ops_per_second / self.environment.cores as f64,
             scanned_entries_per_second: record.entry_count as f64 / seconds,

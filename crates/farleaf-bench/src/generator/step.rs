@@ -142,7 +142,7 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
     {
         runner.generator.driver.run_turn(get_poll_timeout(-seconds)).await?;
     }
-    let mut baseline = None;
+    let (mut baseline, mut punctual_count) = (None, None);
     loop {
         runner.advance_clock(get_seconds(&*runner.generator.driver));
         if runner.now >= warmup && baseline.is_none() {
@@ -152,6 +152,10 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
         }
         runner.forget_acknowledgements();
         runner.handle_completions()?;
+        if runner.now >= length && punctual_count.is_none() {
+            runner.flush_samples();
+            punctual_count = Some(runner.record.count_operations());
+        }
         runner.start_due_operations();
         let is_over = runner.is_stopping() || (runner.has_started_all() && runner.now >= length);
         if (is_over && runner.pending.is_empty()) || runner.now >= runner.deadline + DRAIN_SECONDS {
@@ -166,6 +170,7 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
     let mut record = runner.record;
     let Some((initial_counters, initial_cpu_seconds)) = baseline else { return Ok(record) };
     record.elapsed_seconds = runner.now - warmup;
+    record.drained_count = punctual_count.map_or(0, |count| record.count_operations() - count);
     record.counters = subtract_counters(generator.driver.get_counters(), &initial_counters);
     record.served_counts.extend(record.counters.get(SERVED_COUNTER));
     if generator.own_writes.share.index.is_multiple_of(generator.plan.thread_count) {

@@ -10,6 +10,8 @@ use crate::fault::FaultKind;
 use crate::trace::TraceTables;
 use crate::units::format_count;
 
+const MIN_REPORTED_DRAIN_SECONDS: f64 = 1.0;
+
 impl Display for PassReport {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         let (entries, rate) =
@@ -184,6 +186,10 @@ impl Report {
         write_field(output, "Throughput", throughput)?;
         if !step.meets_p99 {
             write_field(output, "", format_args!("p99 was not within {} ms", self.p99_limit_ms))?;
+        }
+        if step.drain_seconds >= MIN_REPORTED_DRAIN_SECONDS {
+            let seconds = step.drain_seconds;
+            write_field(output, "", format_args!("the last operation ended {seconds:.1} s later"))?;
         }
         if self.is_limited_by_capacity {
             write_field(output, "", "the pool has no room for a higher rate")?;
