@@ -5,3 +5,37 @@
 On [200 machines](cluster-holder-windows.md), the median worker used 55% of a core for 75,000 operations per second. That is 7 µs per operation, against 2 µs on one machine, and the holder of the
 largest depot had too little time left. Timers, wake-ups and the network cost more on those machines than on ours, so only a profile there can show the cause. 16 compute and 24 memory machines with two cores each suffice,
 if the pace is fixed at the 26 ms that 200 workers choose.
+
+| 1.2M operations per second on those machines, commit `61bf19a` without LTO | Turns per second and worker | CPU of the median worker | Insert p99 |
+| --- | --- | --- | --- |
+| The generator sleeps for 100 µs, as by default | 4,200 | 44% | 299 ms |
+| It sleeps for 3 ms | 1,100 | 32% | 178 ms |
+| 100 µs, and one depot has 310,000 inserts per second | 4,100 | 42%, and 79% at its holder | 303 ms |
+
+**We expected the frames to be the cause, and they are not.** A worker sends 1,150 frames per second, and the kernel takes a fifth of its time. A quarter goes to the turns in which the generator submits about 18 requests
+that then wait for the pace. The remaining profile is flat, with no function above 4%, which suggests cold caches and slower processors. The holder of the large depot was not short of processor time. It was in the commit of a
+split for 94 to 100% of each second, so its rate depends on the round trips of the servers that get its new leaves.
+
+## Does placement by delay keep the rate through a failover?
+
+In the [last run](cluster-holder-windows.md#the-kill), two or three servers had round trips of 100 ms after the kill, at half of the bytes that others carried. The simulator recovers from that once
+[new nodes avoid delayed servers](placement-by-delay.md). But its servers are slow in the ways that we have guessed, and real ones slow down only under the load of all 200 workers. So we run 200 and 24 machines, on a fifth of the entries,
+at 15M, at 12M with a kill, and at 20M.
+
+The first attempt measured nothing, since our script ran `init` before the last memory server listened.
+
+The second ran commit `fc37da1` with the placement, without LTO and without the redo log, on 600 million entries. Each step took 40 s after 10 s of warm-up, and the generators slept for 1 ms. No judged answer was wrong, and there was no final scan.
+The hosts were calmer than in the last run: the median link had a round trip of 3 ms, and the slowest 4 to 35 ms. So this run does not separate the gain of the placement from that of the machines.
+
+| Offered | Completed | p99 of lookups, inserts and scans, ms | Failed attempts | Bytes per operation |
+| --- | --- | --- | --- | --- |
+| The traffic model, 15M for 8 s | 15.0M | 446, over 1,000, 394 | | 416 |
+| 15M | 15.0M | 56, 139, 70 | 0 | 421 |
+| 12M, and a kill in second 18 | 12.0M | 69, 655, 85 | 98,000 | 464 |
+| 20M on the 23 remaining servers | 19.9M | 95, 5,898, 122 | 5.0 million | 466 |
+
+**The failover ended.** The second of the kill completed 10.3M operations and the next 13.0M. The p99 was back after 4 s, and the redundancy after 15 s. No write took 2 s, but about 30 reads took 3 to 4.1 s, with few round trips.
+
+**One compute machine stalled** in the warm-up of that step. It lost over half of its time to its host for 5 s, and all of its links had 45 to 90 ms. Its waiters revoked its lease, so 22,000 writes had an unknown outcome.
+
+**At 20M only the largest depot fell behind.** Its holder served 400,000 inserts per second at 55% of a core in the first step. Offered 530,000, it handed the tail off, and its successors made 20,000 to 37,000 commits per second for 260,000 inserts.

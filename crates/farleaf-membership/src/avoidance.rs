@@ -1,9 +1,14 @@
 //! The slow members that one worker keeps off the path of its requests.
 //!
 //! The choice is local and changes no configuration, so a wrong one costs only time. An avoided member
-//! keeps its replicas, and takes every write to them (journal/slow-servers.md).
+//! keeps its replicas, and takes every write to them.
+//!
+//! Most requests go to the newest nodes. So a member gets no new nodes while it is [delayed](Delays), for whatever
+//! reason, and the load follows the capacity of each link (journal/placement-by-delay.md). A member that stays slow
+//! gets a [`Verdict`], which lasts while it is relieved, and its backups take its reads (journal/slow-servers.md).
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,6 +27,13 @@ const MAX_AVOIDANCE_TIME: Duration = Duration::from_secs(640);
 const MEMBERS_PER_AVOIDED: usize = 8;
 /// A member replaces an avoided one at once if its round trip is this many times the longest that one has had.
 const REPLACEMENT_FACTOR: u32 = 2;
+/// A sample is long above this time and this many times the median.
+const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(10);
+const LONG_FACTOR: u32 = 2;
+/// A member is delayed from the first of these scores on, so one stall does not count. Its score stops at the second.
+const DELAY_SCORES: [u32; 2] = [2, 6];
+/// No further member counts as delayed once one in this many is avoided, so the others have shards in common.
+const MEMBERS_PER_DELAYED: usize = 3;
 const MAX_RANDOM_INTERVAL: Duration = Duration::from_millis(800);
 
 /// Why a member is avoided.
@@ -98,12 +110,51 @@ impl Verdicts {
     }
 }
 
-/// The members that one session avoids.
+/// By member: its long samples less its other ones, within `DELAY_SCORES`.
+pub(super) struct Delays(Vec<u32>);
+
+impl Delays {
+    pub(super) fn new(member_count: usize) -> Self {
+        Self(vec![0; member_count])
+    }
+
+    /// Adds a sample of the `round_trips` of all members, and returns the delayed ones besides `slow_members`.
+    pub(super) fn add_sample(
+        &mut self,
+        round_trips: &[Duration],
+        slow_members: &[usize],
+    ) -> Vec<usize> {
+        let limit = MIN_LONG_ROUND_TRIP.max(get_median(round_trips) * LONG_FACTOR);
+        for (score, &time) in self.0.iter_mut().zip(round_trips) {
+            *score = score.saturating_add_signed(if time > limit { 1 } else { -1 });
+            *score = DELAY_SCORES[1].min(*score);
+        }
+        let is_delayed = |it: &usize| self.0[*it] >= DELAY_SCORES[0] && !slow_members.contains(it);
+        let mut members: Vec<_> = (0..self.0.len()).filter(is_delayed).collect();
+        members.sort_by_key(|&member| Reverse((self.0[member], round_trips[member])));
+        members.truncate((self.0.len() / MEMBERS_PER_DELAYED).saturating_sub(slow_members.len()));
+        members
+    }
+}
+
+/// Returns the upper median of `round_trips`.
+pub(super) fn get_median(round_trips: &[Duration]) -> Duration {
+    *round_trips.to_vec().select_nth_unstable(round_trips.len() / 2).1
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MemberState {
+    Prompt,
+    Delayed,
+    Slow,
+}
+
+/// The members that one session avoids: the delayed and the slow ones.
 pub struct Avoidance {
     lease: Rc<Lease>,
     is_active: Cell<bool>,
     /// By member.
-    is_avoided: Vec<Cell<bool>>,
+    states: Vec<Cell<MemberState>>,
     changed: Notify,
 }
 
@@ -111,7 +162,7 @@ impl Avoidance {
     pub(super) fn new(lease: Rc<Lease>) -> Self {
         Self {
             is_active: Cell::new(false),
-            is_avoided: vec![Cell::new(false); lease.links.len()],
+            states: vec![Cell::new(MemberState::Prompt); lease.links.len()],
             changed: Notify::default(),
             lease,
         }
@@ -131,7 +182,18 @@ impl Avoidance {
     /// Returns whether the member at index `member` is avoided.
     #[inline]
     pub fn is_member_avoided(&self, member: usize) -> bool {
-        self.is_avoided[member].get()
+        self.states[member].get() != MemberState::Prompt
+    }
+
+    /// Returns whether the member at index `member` has a verdict.
+    #[inline]
+    pub fn is_member_slow(&self, member: usize) -> bool {
+        self.states[member].get() == MemberState::Slow
+    }
+
+    /// Returns whether a replica of `shard` is on a slow member.
+    pub fn is_shard_slow(&self, shard: &Shard) -> bool {
+        [shard.primary, shard.backup].iter().any(|it| self.is_member_slow(it.member.into()))
     }
 
     /// Returns whether a replica of `shard` is on an avoided member.
@@ -141,11 +203,11 @@ impl Avoidance {
     }
 
     /// Replaces the avoided members.
-    pub(super) fn set_members(&self, members: &[usize]) {
-        self.is_active.set(!members.is_empty());
-        for (member, is_avoided) in self.is_avoided.iter().enumerate() {
-            is_avoided.set(members.contains(&member));
-        }
+    pub(super) fn set_members(&self, delayed_members: &[usize], slow_members: &[usize]) {
+        self.is_active.set(delayed_members.len() + slow_members.len() > 0);
+        self.states.iter().for_each(|state| state.set(MemberState::Prompt));
+        delayed_members.iter().for_each(|&it| self.states[it].set(MemberState::Delayed));
+        slow_members.iter().for_each(|&it| self.states[it].set(MemberState::Slow));
         self.changed.notify_all();
     }
 
@@ -153,8 +215,8 @@ impl Avoidance {
     pub async fn avoid_random_members(self: Rc<Self>) {
         let fabric = &self.lease.fabric;
         loop {
-            let choose_member = |_| fabric.choose_index(self.is_avoided.len());
-            self.set_members(&Vec::from_iter((0..fabric.choose_index(3)).map(choose_member)));
+            let choose_member = |_| fabric.choose_index(self.states.len());
+            self.set_members(&[], &Vec::from_iter((0..fabric.choose_index(3)).map(choose_member)));
             sleep_randomly(fabric, MAX_RANDOM_INTERVAL).await;
         }
     }
@@ -176,6 +238,20 @@ mod tests {
     fn record_round_trip(verdicts: &Verdicts, member: u64, time_s: u64, round_trip_ms: u64) {
         let sample = (Incarnation(member), Cause::Slow, Duration::from_millis(round_trip_ms));
         verdicts.record_verdict(sample, 12, Timestamp(time_s * 1_000_000_000));
+    }
+
+    #[test]
+    fn a_member_is_delayed_after_two_long_samples_and_at_most_a_third_are() {
+        let mut delays = Delays::new(6);
+        let mut add_sample = |times_ms: [u64; 6], slow_members: &[usize]| {
+            delays.add_sample(&times_ms.map(Duration::from_millis), slow_members)
+        };
+        assert!(add_sample([5, 5, 5, 5, 5, 900], &[]).is_empty());
+        assert!(add_sample([5, 5, 5, 30, 20, 5], &[]).is_empty());
+        assert_eq!(add_sample([5, 5, 5, 20, 30, 5], &[]), [4, 3]);
+        assert_eq!(add_sample([5, 5, 5, 20, 30, 5], &[0]), [4]);
+        assert_eq!(add_sample([90; 6], &[]).len(), 2);
+        assert!(add_sample([90; 6], &[]).is_empty());
     }
 
     #[test]

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
-use super::avoidance::{Avoidance, Cause, Verdicts};
+use super::avoidance::{Avoidance, Cause, Delays, Verdicts, get_median};
 use super::configuration::MIN_MEMBERS;
 use super::contact::Contact;
 use super::error::JoinError;
@@ -163,21 +163,25 @@ struct Scores {
 }
 
 impl Scores {
-    /// Waits for one interval, and updates the scores from the round trips of `links`.
+    /// Waits for one interval, and measures the round trips of `links`.
+    async fn measure_round_trips(&mut self, lease: &Lease, links: &[&Link]) {
+        wait_for_tick_within(&lease.fabric, lease.id, SAMPLE_INTERVAL).await;
+        for (time, link) in self.round_trips.iter_mut().zip(links) {
+            *time = link.take_weighted_round_trip().unwrap_or(*time);
+        }
+    }
+
+    /// As [`Scores::measure_round_trips`], and updates the scores.
     async fn take_sample(&mut self, lease: &Lease, links: &[&Link]) {
         let fabric = &*lease.fabric;
         let earlier_verb_count = fabric.get_traffic().verb_count;
         let earlier_bytes: Vec<_> = links.iter().map(|link| link.get_byte_count()).collect();
-        wait_for_tick_within(fabric, lease.id, SAMPLE_INTERVAL).await;
+        self.measure_round_trips(lease, links).await;
         let is_busy = fabric.get_traffic().verb_count - earlier_verb_count >= MIN_BUSY_VERB_COUNT;
         // A worker whose callers wait for a slow member is not busy for long.
         let is_active =
             is_busy || self.values.iter().chain(&self.late_counts).any(|&score| score > 0);
-        for (time, link) in self.round_trips.iter_mut().zip(links) {
-            *time = link.take_weighted_round_trip().unwrap_or(*time);
-        }
-        let round_trips = &self.round_trips;
-        let median = *round_trips.clone().select_nth_unstable(links.len() / 2).1;
+        let (round_trips, median) = (&self.round_trips, get_median(&self.round_trips));
         let limit = MIN_LATE_TIME.max(median * LATE_FACTOR);
         let is_late: Vec<_> = round_trips.iter().map(|&time| is_active && time > limit).collect();
         for ((load, link), earlier) in self.loads.iter_mut().zip(links).zip(earlier_bytes) {
@@ -213,8 +217,8 @@ impl Scores {
     }
 }
 
-/// Samples the members while `is_measurable` holds, which it does not while copies load the links. It
-/// avoids those that stay slow, and reports the first that its load does not explain.
+/// Avoids the members that are delayed or stay slow, and reports the first that its load does not explain. Verdicts
+/// change only while `is_measurable` holds, which it does not while copies load the links.
 ///
 /// The report only informs the operator. An eviction would leave shards with one copy although nothing
 /// has failed, so that a single failure could stop the pool.
@@ -235,15 +239,13 @@ pub(super) async fn watch_for_slow_members(
         distant_counts: zeros,
         loads: vec![0; links.len()],
     };
-    let (mut avoided, mut reported) = (Vec::new(), None);
+    let (mut delays, mut reported) = (Delays::new(links.len()), None);
     loop {
         let get_cause =
             |member: usize| verdicts.get_cause(members[member].incarnation, fabric.get_time());
-        let current: Vec<_> = (0..members.len()).filter(|&it| get_cause(it).is_some()).collect();
-        if current != avoided {
-            avoided = current;
-            avoidance.set_members(&avoided);
-        }
+        let avoided: Vec<_> = (0..members.len()).filter(|&it| get_cause(it).is_some()).collect();
+        let delayed = delays.add_sample(&scores.round_trips, &avoided);
+        avoidance.set_members(&delayed, &avoided);
         let slow = avoided.iter().copied().find(|&member| get_cause(member) == Some(Cause::Slow));
         if std::mem::replace(&mut reported, slow) != slow {
             partial.report_slow_member(slow).await?;
@@ -253,7 +255,7 @@ pub(super) async fn watch_for_slow_members(
             for member in avoided.iter().map(|&member| members[member].incarnation) {
                 verdicts.renew_verdict(member, fabric.get_time());
             }
-            wait_for_tick_within(fabric, lease.id, SAMPLE_INTERVAL).await;
+            scores.measure_round_trips(lease, &links).await;
             continue;
         }
         scores.take_sample(lease, &links).await;

@@ -1,4 +1,4 @@
-//! Reads that the backup serves, because the primary is avoided.
+//! Reads that the backup serves, because the primary is slow.
 //!
 //! A backup is ahead of its primary during a commit, and until the rollback of an interrupted one. So each
 //! allocation group has a *clean word* on its backup, which proves that both replicas are equal:
@@ -92,10 +92,10 @@ impl Session {
         self.lease.configuration.geometry.locate_clean_word(extent, node)
     }
 
-    /// Returns whether `node`, whose primary is avoided, should be read from its backup.
+    /// Returns whether `node`, whose primary is slow, should be read from its backup.
     pub(crate) fn prefers_backup(&self, node: NodeId) -> bool {
         self.has_node(node)
-            && !self.avoidance.is_member_avoided(self.get_backup_index(node))
+            && !self.avoidance.is_member_slow(self.get_backup_index(node))
             && !self.dirty_groups.0.borrow().contains(&node.get_table())
     }
 

@@ -80,14 +80,16 @@ impl Allocator {
         let (mut probes, shard_count) = (Vec::new(), self.open_shards.get_count());
         for shared_count in (0..=2).rev() {
             let shards = configuration.shards[..shard_count].iter().enumerate();
-            let indexes: Vec<_> =
-                shards.filter(|it| count_shared(it.1) == shared_count).map(|it| it.0).collect();
+            let is_candidate = |shard: &Shard| {
+                count_shared(shard) == shared_count && !session.avoidance.is_shard_avoided(shard)
+            };
+            let indexes: Vec<_> = shards.filter(|it| is_candidate(it.1)).map(|it| it.0).collect();
             for _ in (0..PROBE_COUNT).filter(|_| !indexes.is_empty()) {
                 let first =
                     geometry.get_first_node(indexes[session.fabric.choose_index(indexes.len())]);
                 let offset = session.fabric.choose_index(geometry.get_shard_nodes() as usize);
                 let table = NodeId(first.0 + offset as u32).get_table();
-                if session.is_writable(table) && !session.is_node_avoided(table) {
+                if session.is_writable(table) {
                     probes.push((table, session.read(table, 0, 8)));
                 }
             }

@@ -7,7 +7,7 @@ use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId};
 use fastrand::Rng;
 
-use crate::support::{create_options, create_value};
+use crate::support::{create_key, create_options, create_value, load_entries};
 
 const STEP: Duration = Duration::from_micros(500);
 const WORKER_COUNT: usize = 4;
@@ -97,4 +97,34 @@ fn a_throttled_holder_notices_that_while_most_of_its_links_are_idle() {
 #[test]
 fn a_worker_that_runs_a_fifth_of_the_time_at_most_doubles_the_p99_of_the_others_after_2_s() {
     check_p99_of_others(Duration::ZERO, true);
+}
+
+#[test]
+fn a_worker_with_a_proxy_drains_a_backlog_of_cold_writes_in_about_20_round_trips() {
+    const WRITE_COUNT: u64 = 6000;
+    const KEYS_PER_WRITE: u64 = 128;
+    let mut options = create_options(None, 128);
+    (options.network.batches_frames, options.network.memory.scratch_slot_bytes) = (true, 2 << 20);
+    let mut cluster = Cluster::new(1, options);
+    let slow_worker = cluster.connect_workers(WORKER_COUNT)[0];
+    load_entries(&mut cluster, slow_worker, 0..WRITE_COUNT * KEYS_PER_WRITE);
+    cluster.network.set_host_delay(slow_worker, Duration::from_millis(70));
+    measure_inserts(&mut cluster, (slow_worker, false), Duration::from_secs(2), STEP);
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    assert!(cluster.network.get_fabric(slow_worker).get_event_counts().contains_key("worker_slow"));
+
+    let start = cluster.network.get_time();
+    let submit_put = |index| {
+        cluster.submit(slow_worker, create_put(&create_key(index * KEYS_PER_WRITE), &[0; 16]))
+    };
+    let tags: Vec<_> = (0..WRITE_COUNT).map(submit_put).collect();
+    let error_count =
+        tags.iter().filter(|&&tag| cluster.wait_for_completion(tag).result.is_err()).count();
+    let drain_time = cluster.network.get_time() - start;
+    assert!(
+        error_count == 0 && drain_time < Duration::from_millis(1500),
+        "{error_count} writes failed in {drain_time:?}"
+    );
+    cluster.network.set_host_delay(slow_worker, Duration::ZERO);
+    cluster.finish();
 }

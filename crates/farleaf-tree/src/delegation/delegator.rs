@@ -13,6 +13,7 @@ use super::peer::{Delegated, Peer};
 use super::withheld::WithheldWrites;
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
+use crate::delay::MAX_HOLDER_DELAY;
 use crate::key::Probe;
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{
@@ -27,6 +28,9 @@ pub(super) const MAX_BACKLOG_BYTES: usize = 128 << 10;
 /// Writes are withheld from a holder while the answers that it probably owes have this length, which fills two of
 /// the largest rings.
 pub(super) const MAX_EXPECTED_BYTES: usize = 512 << 10;
+/// A write through the proxy takes two passes of the mailbox, between which the proxy keeps its leaf. It keeps only
+/// about this many, so more writes would be declined again and again.
+const MAX_PROXY_REQUEST_COUNT: usize = 1024;
 
 pub(crate) struct Delegator {
     context: Rc<Context>,
@@ -89,9 +93,13 @@ impl Delegator {
         holders.map(|holder| holder.or(proxy))
     }
 
+    /// Returns the proxy, unless this worker has a backlog and its single commits are short enough.
     #[inline]
     fn get_proxy(&self) -> Option<Destination> {
-        Some(Destination { holder: self.worker.proxy.get()?, is_redirected: true })
+        let holder = self.worker.proxy.get()?;
+        let is_used = self.worker.pending.get_request_count() <= MAX_PROXY_REQUEST_COUNT
+            || self.status.get().peak_delay > MAX_HOLDER_DELAY;
+        is_used.then_some(Destination { holder, is_redirected: true })
     }
 
     /// Returns the workers that this one has delegated to.

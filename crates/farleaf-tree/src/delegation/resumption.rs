@@ -17,8 +17,10 @@ const REJOIN_TIMEOUT: Duration = Duration::from_millis(400);
 const REJOIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A holder may need this long for the copy of its leaves, and for their locks.
 const REDIRECT_TIME: Duration = Duration::from_secs(1);
-/// If all holders are back, the ranges are spread as well as before, and none moves for this long.
+/// If at most one in `HINTS_PER_MISSING_HOLDER` hints lacks its holder, the ranges are spread about as well as before,
+/// and none moves for this long.
 const RESUMPTION_TIME: Duration = Duration::from_secs(2);
+const HINTS_PER_MISSING_HOLDER: usize = 8;
 
 impl Delegator {
     /// Saves the hints while writes can complete. By the end of a session that has lost a member, they have expired.
@@ -39,17 +41,19 @@ impl Delegator {
         }
         let deadline = self.fabric.get_time() + REJOIN_TIMEOUT;
         self.resuming_until.set(deadline);
-        let sessions = loop {
+        let (sessions, missing_count) = loop {
             let sessions = self.session.directory.list_sessions().await;
-            if saved_hints.iter().all(|it| sessions.contains_key(&get_worker_tag(it.1))) {
-                self.resuming_until.set(self.fabric.get_time() + RESUMPTION_TIME);
-                break sessions;
-            } else if self.fabric.get_time() >= deadline {
-                break sessions;
+            let is_missing = |it: &&(_, _)| !sessions.contains_key(&get_worker_tag(it.1));
+            let missing_count = saved_hints.iter().filter(is_missing).count();
+            if missing_count == 0 || self.fabric.get_time() >= deadline {
+                break (sessions, missing_count);
             }
             self.fabric.sleep(REJOIN_POLL_INTERVAL + self.fabric.get_round_trip()).await;
         };
         let now = self.fabric.get_time();
+        if missing_count * HINTS_PER_MISSING_HOLDER <= saved_hints.len() {
+            self.resuming_until.set(now + RESUMPTION_TIME);
+        }
         for (span, former_holder) in saved_hints {
             let holder = sessions.get(&get_worker_tag(former_holder));
             if let Some(&holder) = holder.filter(|&&holder| self.can_delegate_to(holder)) {

@@ -18,9 +18,11 @@ use crate::request::Bytes;
 use crate::structure::Structure;
 
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// A leaf that is not the end of a run may be one that a backlog passes through. It moves only when it has
-/// been held at this many successive checks.
+/// A leaf that is not the end of a run may be one that a backlog passes through, and a member that is only delayed
+/// is usually relieved without a move. Such leaves move only when they have been held at this many successive checks.
 const MIN_CHECK_COUNT: u32 = 16;
+/// One in this many leaves of a delayed member moves at each check, since the first few usually relieve it.
+const DELAYED_DIVISOR: usize = 8;
 
 /// Relocates the contended leaves that this worker holds on avoided members.
 pub(crate) async fn relocate_leaves(structure: Rc<Structure>, allocator: Rc<Allocator>) {
@@ -41,7 +43,12 @@ pub(crate) async fn relocate_leaves(structure: Rc<Structure>, allocator: Rc<Allo
         check_counts = leaves.map(|state| count_check(state.pointer)).collect();
         if structure.may_hold_leaves() && !allocator.needs_avoided_members() {
             let relocate = |(&pointer, &count)| relocate_leaf(&structure, pointer, count);
-            join_all(check_counts.iter().map(relocate)).await;
+            let is_due = |&(pointer, &count): &(&Pointer, &u32)| {
+                session.is_node_slow(pointer.node)
+                    || (count >= MIN_CHECK_COUNT
+                        && structure.fabric.choose_index(DELAYED_DIVISOR) == 0)
+            };
+            join_all(check_counts.iter().filter(is_due).map(relocate)).await;
         }
     }
 }
@@ -55,6 +62,8 @@ async fn relocate_leaf(structure: &Rc<Structure>, pointer: Pointer, check_count:
     if structure.commit_node(&mut guard, &hint, Priority::Growth, Default::default()).await.is_ok()
     {
         structure.fabric.count_event("leaf_relocated");
+        // The load of the empty rest would count beside that of the new leaf, and cause its handoff.
+        guard.get_state().hot_range.take();
     }
 }
 
