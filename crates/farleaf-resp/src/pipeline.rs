@@ -21,6 +21,8 @@ use crate::timeouts::ReadTimer;
 
 /// No command starts while the pending ones have reserved this much memory.
 const MAX_OPERATION_BYTES: usize = 64 << 20;
+// A pending operation can name one that is a whole window older than the oldest.
+const _: () = assert!(2 * MAX_WINDOW <= Sequence::MAX as usize);
 /// Neither the write buffer of a client nor TCP divides a pipeline of fewer bytes.
 const MIN_DIVIDED_BYTES: usize = 512;
 
