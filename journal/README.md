@@ -70,6 +70,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Fewer instructions and stalls in reads](read-instructions.md)
 - [The read path](read-path.md)
 - [Recovering from the loss of several memory servers](recovery.md)
+- [What the RESP interface costs, and what limits its p99](resp-cpu.md)
 - [Fairness between RESP connections](resp-fairness.md)
 - [The RESP server in overload](resp-overload.md)
 - [Ordering and bounding RESP pipelines](resp-pipelines.md)
