@@ -12,22 +12,21 @@
 
 mod chains;
 mod combining;
+mod deferral;
 mod ranges;
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 use std::time::Instant;
 
 use farleaf::{Bytes, Cause, Error, Request, Response};
 use farleaf_fabric::prefetch;
 use farleaf_tree::{copy_bytes, push_created};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::chains::ChainLink;
-use self::combining::{Replay, Run, find_refusal_cause};
 use self::ranges::{OrderedKey, PendingRange};
-use crate::reservation::{MAX_LOOKUP_BYTES, OPERATION_BYTES, measure_result};
+use crate::reservation::{OPERATION_BYTES, measure_result};
 
 /// The position of an operation on its connection. It wraps around, after many times its pending operations.
 pub(crate) type Sequence = u16;
@@ -233,62 +232,6 @@ impl Scheduler {
         }
     }
 
-    /// Marks a running lookup, whose result was discarded, to run again.
-    #[cold]
-    pub(crate) fn defer_lookup(&mut self, sequence: Sequence) {
-        self.get_operation_mut(sequence).state = State::Deferred;
-        self.deferred_count += 1;
-    }
-
-    #[inline]
-    pub(crate) fn has_deferred_lookup(&self) -> bool {
-        self.deferred_count > 0
-    }
-
-    /// Fails the deferred lookups as not applied, for `cause`.
-    #[cold]
-    pub(crate) fn fail_deferred_lookups(&mut self, cause: Cause, step: &mut Step) {
-        for index in 0..self.operations.len() {
-            if matches!(self.operations[index].state, State::Deferred) {
-                let sequence = self.get_sequence(index);
-                self.finish_operation(sequence, Err(Error::NotApplied(cause)), step);
-            }
-        }
-        self.deferred_count = 0;
-    }
-
-    /// Submits the oldest deferred lookups with a reservation for any value, until those add
-    /// `free_bytes`. Their timeouts began at `started_at`. Returns the bytes that they add.
-    #[cold]
-    pub(crate) fn resume_lookups(
-        &mut self,
-        free_bytes: usize,
-        started_at: Instant,
-        step: &mut Step,
-    ) -> usize {
-        let mut added_bytes = 0;
-        for (index, operation) in (0..).zip(&mut self.operations) {
-            if added_bytes >= free_bytes {
-                break;
-            }
-            if matches!(operation.state, State::Deferred) {
-                added_bytes += MAX_LOOKUP_BYTES - operation.reserved_bytes as usize;
-                operation.reserved_bytes = MAX_LOOKUP_BYTES as u32;
-                operation.state = State::Running;
-                self.deferred_count -= 1;
-                operation.submitted_at = step.now;
-                step.submissions.push(Submission {
-                    request: Request::Get(std::mem::take(&mut operation.lookup_key)),
-                    sequence: self.first_sequence.wrapping_add(index),
-                    started_at,
-                    reserved_bytes: MAX_LOOKUP_BYTES,
-                });
-            }
-        }
-        self.reserved_bytes += added_bytes;
-        added_bytes
-    }
-
     /// Adds an operation, whose timeout began at `started_at`, and submits it now or after the ones
     /// that it conflicts with.
     #[inline]
@@ -445,29 +388,6 @@ impl Scheduler {
         self.reserved_bytes = self.reserved_bytes - old_bytes as usize + byte_count;
     }
 
-    /// Finishes each operation of the combined write that starts at `first`.
-    fn finish_run(&mut self, first: Sequence, result: OperationResult, step: &mut Step) {
-        // Storing the last result can start the next run of the chain, so the end is found first.
-        let is_combined =
-            |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined { .. });
-        let run: Vec<_> =
-            self.iterate_chain(first).take_while(is_combined).map(|(member, _)| member).collect();
-        let cause = find_refusal_cause(&result);
-        if cause.is_some() || result == Err(Error::Overflow) {
-            self.dissolve_run(&run, cause);
-            let submitted_at = self.get_operation_mut(first).submitted_at;
-            return self.remove_blocker(first, false, submitted_at, step);
-        }
-        let mut replay = Replay::start(result, self.list_writes(&run).iter().map(|it| it.1));
-        for member in run {
-            let state = &mut self.get_operation_mut(member).state;
-            let State::Combined { request, .. } = std::mem::replace(state, State::Running) else {
-                unreachable!("the run has only combined operations")
-            };
-            self.store_result(member, replay.apply_request(*request), step);
-        }
-    }
-
     /// Returns the result of the oldest operation, if that has finished.
     #[inline]
     pub(crate) fn get_oldest_result(&self) -> Option<&OperationResult> {
@@ -496,42 +416,6 @@ impl Scheduler {
         }
     }
 
-    /// Collects in `scratch` the range operations that conflict with an operation on `key`, and
-    /// returns the hash of `key`.
-    #[inline]
-    fn add_key(&mut self, sequence: Sequence, key: &Bytes, is_write: bool) -> u64 {
-        if is_write || self.range_write_count > 0 {
-            let key = OrderedKey::new(key);
-            let ranges = self.ranges.iter().filter(|range| is_write || range.is_write);
-            let overlapping = ranges.filter(|range| range.contains_key(&key));
-            self.scratch.extend(overlapping.map(|range| range.sequence));
-            if is_write {
-                self.written_keys.push_back((sequence, key));
-            }
-        }
-        FxBuildHasher.hash_one(key.as_slice())
-    }
-
-    /// Indexes an operation on several keys, and collects its blockers in `scratch`.
-    fn add_range(&mut self, new: PendingRange) {
-        let is_write = new.is_write;
-        let writes = self.written_keys.iter().filter(|(_, key)| new.contains_key(key));
-        self.scratch.extend(writes.map(|(write, _)| write));
-        if is_write || self.range_write_count > 0 {
-            let ranges = self.ranges.iter().filter(|old| old.conflicts_with(&new));
-            self.scratch.extend(ranges.map(|old| old.sequence));
-        }
-        self.range_write_count += usize::from(is_write);
-        if is_write {
-            // A lookup is short, so waiting for all of them is cheaper than copying every key.
-            let sequences = (0..).map(|index| self.first_sequence.wrapping_add(index));
-            let lookups =
-                sequences.zip(&self.operations).filter(|(_, old)| old.kind == OperationKind::Get);
-            self.scratch.extend(lookups.map(|(lookup, _)| lookup));
-        }
-        self.ranges.push_back(new);
-    }
-
     /// When the last blocker is removed, submits the operation, or adds it to `scratch` if it is
     /// cancelled. Its timeout begins no earlier than `blocker_started_at`.
     fn remove_blocker(
@@ -557,54 +441,6 @@ impl Scheduler {
                 step.submissions.push(Submission { request, sequence, started_at, reserved_bytes });
             }
             _ => {}
-        }
-    }
-
-    /// Returns the request to submit for an operation whose blockers have finished. That of a write
-    /// includes the operations that wait only for it and for each other. A lookup among them takes
-    /// a reservation for any value from `free_bytes`, because its result cannot be discarded.
-    fn start_waiting(&mut self, first: Sequence, now: Instant, free_bytes: &mut usize) -> Request {
-        let mut waiting = self.iterate_chain(first).map_while(|(member, operation)| {
-            let State::Waiting { request, cancellation: None, .. } = &operation.state else {
-                return None;
-            };
-            (member == first || !operation.starts_run).then_some((member, &**request))
-        });
-        let Some((_, Request::Write(write))) = waiting.next() else {
-            drop(waiting);
-            return *self.take_request(first, now);
-        };
-        let (mut run, mut members) = (Run::start(write), SmallVec::<[_; 16]>::from_iter([first]));
-        for (member, request) in waiting {
-            let Some(longer) = run.append_request(request) else { break };
-            if let Request::Get(_) = request {
-                let Some(rest) = free_bytes.checked_sub(MAX_LOOKUP_BYTES) else { break };
-                *free_bytes = rest;
-            }
-            run = longer;
-            members.push(member);
-        }
-        if members.len() == 1 {
-            return *self.take_request(first, now);
-        }
-        let combined = run.create_request();
-        for member in members {
-            if self.get_operation_mut(member).kind == OperationKind::Get {
-                self.set_reservation(member, MAX_LOOKUP_BYTES);
-            }
-            let request = self.take_request(member, now);
-            self.get_operation_mut(member).state = State::Combined { request, cancellation: None };
-        }
-        combined
-    }
-
-    /// Returns the request of a waiting operation, which is running from then on.
-    fn take_request(&mut self, sequence: Sequence, now: Instant) -> Box<Request> {
-        let operation = self.get_operation_mut(sequence);
-        operation.submitted_at = now;
-        match std::mem::replace(&mut operation.state, State::Running) {
-            State::Waiting { request, .. } => request,
-            _ => unreachable!("operation {sequence} is not waiting"),
         }
     }
 

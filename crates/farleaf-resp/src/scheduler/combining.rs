@@ -4,10 +4,14 @@
 //! has finished. So they take effect one after the other at the instant of the write, and each
 //! result follows from the value that the write replaced. Increments combine only with each other.
 
+use std::time::Instant;
+
 use farleaf::{Bytes, Cause, Condition, Error, Request, Response, Write};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
-use super::{OperationResult, Scheduler, Sequence, State};
+use super::{Operation, OperationKind, OperationResult, Scheduler, Sequence, State, Step};
+use crate::reservation::MAX_LOOKUP_BYTES;
 
 fn is_satisfied(condition: &Condition, value: Option<&[u8]>) -> bool {
     match condition {
@@ -85,7 +89,7 @@ impl<'a> Run<'a> {
 }
 
 /// The state of the key of a finished run, between two of its operations.
-pub(super) enum Replay {
+enum Replay {
     Value(Option<Bytes>),
     Counter(i64),
     Failed(Error),
@@ -93,10 +97,7 @@ pub(super) enum Replay {
 
 impl Replay {
     /// Starts before the first of the `writes` of a run, given the `result` of [`Run::create_request`].
-    pub(super) fn start<'a>(
-        result: OperationResult,
-        writes: impl Iterator<Item = &'a Write>,
-    ) -> Self {
+    fn start<'a>(result: OperationResult, writes: impl Iterator<Item = &'a Write>) -> Self {
         match result {
             Ok(Response::Written { previous, .. }) => Self::Value(previous),
             Ok(Response::Counter(sum)) => {
@@ -108,7 +109,7 @@ impl Replay {
     }
 
     /// Returns the result of the next operation of the run.
-    pub(super) fn apply_request(&mut self, request: Request) -> OperationResult {
+    fn apply_request(&mut self, request: Request) -> OperationResult {
         match (self, request) {
             (Self::Counter(sum), request) => {
                 let Request::Write(write) = request else {
@@ -138,7 +139,7 @@ impl Replay {
 
 /// Returns the cause of `result` if that is a refusal for lack of a writable node, which depends on the value.
 #[inline]
-pub(super) fn find_refusal_cause(result: &OperationResult) -> Option<Cause> {
+fn find_refusal_cause(result: &OperationResult) -> Option<Cause> {
     match result {
         Err(Error::PoolFull) => Some(Cause::PoolFull),
         Err(Error::NotApplied(Cause::NoBackup)) => Some(Cause::NoBackup),
@@ -169,8 +170,84 @@ fn list_refused_writes(writes: &[(Sequence, &Write)]) -> Vec<Sequence> {
 }
 
 impl Scheduler {
+    /// Returns the request to submit for an operation whose blockers have finished. That of a write
+    /// includes the operations that wait only for it and for each other. A lookup among them takes
+    /// a reservation for any value from `free_bytes`, because its result cannot be discarded.
+    pub(super) fn start_waiting(
+        &mut self,
+        first: Sequence,
+        now: Instant,
+        free_bytes: &mut usize,
+    ) -> Request {
+        let mut waiting = self.iterate_chain(first).map_while(|(member, operation)| {
+            let State::Waiting { request, cancellation: None, .. } = &operation.state else {
+                return None;
+            };
+            (member == first || !operation.starts_run).then_some((member, &**request))
+        });
+        let Some((_, Request::Write(write))) = waiting.next() else {
+            drop(waiting);
+            return *self.take_request(first, now);
+        };
+        let (mut run, mut members) = (Run::start(write), SmallVec::<[_; 16]>::from_iter([first]));
+        for (member, request) in waiting {
+            let Some(longer) = run.append_request(request) else { break };
+            if let Request::Get(_) = request {
+                let Some(rest) = free_bytes.checked_sub(MAX_LOOKUP_BYTES) else { break };
+                *free_bytes = rest;
+            }
+            run = longer;
+            members.push(member);
+        }
+        if members.len() == 1 {
+            return *self.take_request(first, now);
+        }
+        let combined = run.create_request();
+        for member in members {
+            if self.get_operation_mut(member).kind == OperationKind::Get {
+                self.set_reservation(member, MAX_LOOKUP_BYTES);
+            }
+            let request = self.take_request(member, now);
+            self.get_operation_mut(member).state = State::Combined { request, cancellation: None };
+        }
+        combined
+    }
+
+    /// Returns the request of a waiting operation, which is running from then on.
+    fn take_request(&mut self, sequence: Sequence, now: Instant) -> Box<Request> {
+        let operation = self.get_operation_mut(sequence);
+        operation.submitted_at = now;
+        match std::mem::replace(&mut operation.state, State::Running) {
+            State::Waiting { request, .. } => request,
+            _ => unreachable!("operation {sequence} is not waiting"),
+        }
+    }
+
+    /// Finishes each operation of the combined write that starts at `first`.
+    pub(super) fn finish_run(&mut self, first: Sequence, result: OperationResult, step: &mut Step) {
+        // Storing the last result can start the next run of the chain, so the end is found first.
+        let is_combined =
+            |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined { .. });
+        let run: Vec<_> =
+            self.iterate_chain(first).take_while(is_combined).map(|(member, _)| member).collect();
+        let cause = find_refusal_cause(&result);
+        if cause.is_some() || result == Err(Error::Overflow) {
+            self.dissolve_run(&run, cause);
+            let submitted_at = self.get_operation_mut(first).submitted_at;
+            return self.remove_blocker(first, false, submitted_at, step);
+        }
+        let mut replay = Replay::start(result, self.list_writes(&run).iter().map(|it| it.1));
+        for member in run {
+            let state = &mut self.get_operation_mut(member).state;
+            let State::Combined { request, .. } = std::mem::replace(state, State::Running) else {
+                unreachable!("the run has only combined operations")
+            };
+            self.store_result(member, replay.apply_request(*request), step);
+        }
+    }
+
     /// Returns the writes among the combined operations `run`.
-    pub(super) fn list_writes(&self, run: &[Sequence]) -> Vec<(Sequence, &Write)> {
+    fn list_writes(&self, run: &[Sequence]) -> Vec<(Sequence, &Write)> {
         let find_write = |&member: &Sequence| {
             let State::Combined { request, .. } = &self.find_operation(member)?.state else {
                 unreachable!("the run has only combined operations")
@@ -184,7 +261,7 @@ impl Scheduler {
     /// Makes the operations of `run` wait again, after its sum has overflowed or a full pool has refused it for
     /// `cause`. Those that the pool would refuse alone will fail, and the first has one blocker for the caller to remove.
     #[cold]
-    pub(super) fn dissolve_run(&mut self, run: &[Sequence], cause: Option<Cause>) {
+    fn dissolve_run(&mut self, run: &[Sequence], cause: Option<Cause>) {
         let refused_members = cause.map_or(vec![], |_| list_refused_writes(&self.list_writes(run)));
         // Otherwise the same run would form again.
         self.get_operation_mut(run[1]).starts_run |= refused_members.is_empty();

@@ -1,11 +1,13 @@
 //! The overlap of pending range operations and batches with keys and with each other.
 
+use std::hash::BuildHasher;
 use std::ops::{Bound, RangeBounds};
 
 use farleaf::{Bytes, KeyRange, Request, WriteBatch};
 use farleaf_tree::copy_bytes;
+use rustc_hash::FxBuildHasher;
 
-use super::Sequence;
+use super::{OperationKind, Scheduler, Sequence};
 
 /// A key with the order of its bytes. Most comparisons end at the integer prefix.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -85,5 +87,43 @@ impl PendingRange {
                 Bound::Included(end) | Bound::Excluded(end),
             ) => start < end,
         }
+    }
+}
+
+impl Scheduler {
+    /// Collects in `scratch` the range operations that conflict with an operation on `key`, and
+    /// returns the hash of `key`.
+    #[inline]
+    pub(super) fn add_key(&mut self, sequence: Sequence, key: &Bytes, is_write: bool) -> u64 {
+        if is_write || self.range_write_count > 0 {
+            let key = OrderedKey::new(key);
+            let ranges = self.ranges.iter().filter(|range| is_write || range.is_write);
+            let overlapping = ranges.filter(|range| range.contains_key(&key));
+            self.scratch.extend(overlapping.map(|range| range.sequence));
+            if is_write {
+                self.written_keys.push_back((sequence, key));
+            }
+        }
+        FxBuildHasher.hash_one(key.as_slice())
+    }
+
+    /// Indexes an operation on several keys, and collects its blockers in `scratch`.
+    pub(super) fn add_range(&mut self, new: PendingRange) {
+        let is_write = new.is_write;
+        let writes = self.written_keys.iter().filter(|(_, key)| new.contains_key(key));
+        self.scratch.extend(writes.map(|(write, _)| write));
+        if is_write || self.range_write_count > 0 {
+            let ranges = self.ranges.iter().filter(|old| old.conflicts_with(&new));
+            self.scratch.extend(ranges.map(|old| old.sequence));
+        }
+        self.range_write_count += usize::from(is_write);
+        if is_write {
+            // A lookup is short, so waiting for all of them is cheaper than copying every key.
+            let sequences = (0..).map(|index| self.first_sequence.wrapping_add(index));
+            let lookups =
+                sequences.zip(&self.operations).filter(|(_, old)| old.kind == OperationKind::Get);
+            self.scratch.extend(lookups.map(|(lookup, _)| lookup));
+        }
+        self.ranges.push_back(new);
     }
 }

@@ -7,9 +7,11 @@ use farleaf::{
 use fastrand::Rng;
 
 use super::chains::MIN_PURGED_CHAINS;
+use super::combining::Run;
 use super::*;
 use crate::commands::KeysCommand;
 use crate::requests::create_key_request;
+use crate::reservation::MAX_LOOKUP_BYTES;
 
 /// Keys that tie in the prefix of [`OrderedKey`], and keys that do not.
 const KEYS: [&[u8]; 8] = [
