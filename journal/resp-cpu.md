@@ -52,6 +52,11 @@ These are single steps of 1.3 or 2.5 s on 32 cores with 12 memory servers, from 
 **Wrong guesses.** We expected the floor to come from the pace, which counts the time slice of the generator as queueing at a memory server, or from memory servers that stop yielding to each other.
 The pace matters little, and those servers usually spent under 0.5% of their time in gaps of 1 ms. We infer that what remains is the tail of a delegated insert, and the load of the core that has the largest depot.
 
+## Clients without pipelines
+
+With 50 such clients, one server thread reached 68,000 `GET`s per second on an idle machine, 8 threads 56,000, and Valkey 70,000. The single thread of the client is probably the limit, and pays for waking a server thread for most commands.
+A busy poll for the next command might remove that cost, but would keep 8 cores busy for the work of one. It is not built, because two runs of one executable differed by half on the only machine that was left.
+
 ## Structure
 
 The limits of a connection were spread over the event loop and three modules. They now make up one grant, from one account per connection. A closed connection is removed at once, and a tag has a serial number for the completions that follow.
