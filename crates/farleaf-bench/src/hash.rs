@@ -26,6 +26,12 @@ impl HashStream {
         Self(mix(prefix_hash.wrapping_add(index)))
     }
 
+    /// Returns `other` if `is_replaced`, without a branch or a choice of addresses.
+    #[inline(always)]
+    pub(crate) fn replace_if(self, is_replaced: bool, other: Self) -> Self {
+        Self(if is_replaced { other.0 } else { self.0 })
+    }
+
     /// Returns `h(position)`.
     #[inline]
     pub(crate) fn get_word(self, position: u64) -> u64 {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use farleaf::Entries;
 use multiversion::multiversion;
 
-use super::depot::{Depot, EntryHead, HeadWords};
+use super::depot::{Depot, EntryHead, HeadWords, TickShare};
 use super::history::History;
 use crate::hash::HashStream;
 use crate::scenario::EntryId;
@@ -24,11 +24,12 @@ pub(super) const LANE_COUNT: usize = 8;
 pub(super) struct Batch {
     /// A column for each field of an [`EntryHead`], or of [`HeadWords`].
     words: [[u64; BATCH_LENGTH]; 4],
-    /// The result of [`Depot::identify_head`] for each entry, or the argument of `create_head`.
+    /// The index of each entry, or -1 if its head is not that of a version 0.
     indexes: [i64; BATCH_LENGTH],
-    /// For the two entries that each head may be: their hashes, and 1 if they have its tick.
+    /// For the two entries that each head may be: their hashes and their ticks.
     candidate_hashes: [[HashStream; BATCH_LENGTH]; 2],
-    tick_matches: [[u64; BATCH_LENGTH]; 2],
+    candidate_ticks: [[f64; BATCH_LENGTH]; 2],
+    tick_shares: [TickShare; BATCH_LENGTH],
     depots: [u64; BATCH_LENGTH],
     weights: [f64; BATCH_LENGTH],
 }
@@ -40,12 +41,25 @@ fn round_to_lanes(length: usize) -> usize {
     length.div_ceil(LANE_COUNT).min(BATCH_LENGTH / LANE_COUNT) * LANE_COUNT
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+movbe", "x86_64+avx2+bmi2+movbe"))]
+/// Copies the words of each entry into the columns. Inlining would leave this loop too few registers.
+#[inline(never)]
+fn load_heads<'a>(
+    batch: &mut Batch,
+    depot: &Depot,
+    entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) {
+    for (position, (key, value)) in (0..BATCH_LENGTH).zip(entries) {
+        match depot.load_head_words(key, value) {
+            Some(words) => batch.set_words(position, words),
+            None => batch.words[0][position] = 0,
+        }
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2+bmi2"))]
 fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: Range<usize>) {
     let length = positions.len().min(BATCH_LENGTH);
-    for (position, (key, value)) in (0..length).zip(page.iter_range(positions)) {
-        batch.set_words(position, depot.load_head_words(key, value).unwrap_or_default());
-    }
+    load_heads(batch, depot, page.iter_range(positions));
     // A vector loop evaluates both sides of a branch, and so would divide by a resolution of 1.
     match depot.with_unit_resolution() {
         Some(depot) => batch.identify_words(&depot, length),
@@ -94,7 +108,8 @@ impl Batch {
         words: [[0; BATCH_LENGTH]; 4],
         indexes: [0; BATCH_LENGTH],
         candidate_hashes: [[HashStream::ZERO; BATCH_LENGTH]; 2],
-        tick_matches: [[0; BATCH_LENGTH]; 2],
+        candidate_ticks: [[0.0; BATCH_LENGTH]; 2],
+        tick_shares: [TickShare::WHOLE; BATCH_LENGTH],
         depots: [0; BATCH_LENGTH],
         weights: [1.0; BATCH_LENGTH],
     };
@@ -121,23 +136,29 @@ impl Batch {
         }
         for candidate in 0..2 {
             let get_index = |position: usize| (self.indexes[position] + candidate as i64) as u64;
-            for position in positions.clone() {
-                self.candidate_hashes[candidate][position] = depot.get_hashes(get_index(position));
-            }
-            for position in positions.clone() {
-                let (hashes, tick) =
-                    (self.candidate_hashes[candidate][position], self.words[0][position] as i64);
-                self.tick_matches[candidate][position] =
-                    depot.has_tick(get_index(position), hashes, tick).into();
-            }
+            let (hashes, ticks) =
+                (&mut self.candidate_hashes[candidate], &mut self.candidate_ticks[candidate]);
+            positions.clone().for_each(|it| hashes[it] = depot.get_hashes(get_index(it)));
+            positions.clone().for_each(|it| ticks[it] = hashes[it].get_fraction(0));
+            positions.clone().for_each(|it| ticks[it] = depot.get_tick(get_index(it), ticks[it]));
+        }
+        for position in positions.clone() {
+            let ([left, right], head) = (&mut self.candidate_hashes, self.words[0][position]);
+            let [has_left, has_right] =
+                [0, 1].map(|it| self.candidate_ticks[it][position] == head as i64 as f64);
+            let share = TickShare::for_id(self.words[1][position], has_left, has_right);
+            let (index, is_right) = (self.indexes[position], share.is_second() | !has_left);
+            let is_found = (index >= 0) & (has_left | has_right);
+            self.indexes[position] = if is_found { index + i64::from(is_right) } else { -1 };
+            left[position] = left[position].replace_if(is_right, right[position]);
+            self.tick_shares[position] = share;
         }
         for position in positions {
-            let get_candidate = |it: usize| {
-                (self.candidate_hashes[it][position], self.tick_matches[it][position] != 0)
-            };
-            let candidates = [get_candidate(0), get_candidate(1)];
-            self.indexes[position] =
-                depot.identify_head(self.get_head(position), self.indexes[position], candidates);
+            let (head, hashes) = (self.get_head(position), self.candidate_hashes[0][position]);
+            let expected = depot.assemble_head(head.tick, hashes, self.tick_shares[position]);
+            self.indexes[position] |= -i64::from(head.id != expected.id)
+                | -i64::from(head.value_words[0] != expected.value_words[0])
+                | -i64::from(head.value_words[1] != expected.value_words[1]);
         }
     }
 

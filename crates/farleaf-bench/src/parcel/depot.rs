@@ -37,8 +37,41 @@ pub(super) struct EntryHead {
 }
 
 /// The timestamp, the first word of the parcel id, and the first and the last word of the part of
-/// a value that is in an [`EntryHead`].
+/// a value that is in an [`EntryHead`]. All are big-endian.
 pub(super) type HeadWords = [u64; 4];
+
+/// The ids of a tick that one of its entries may have: all, the first half or the second half. It is a word, so that
+/// loops over it are vectorized.
+#[derive(Clone, Copy)]
+pub(super) struct TickShare(u64);
+
+impl TickShare {
+    pub(super) const WHOLE: Self = Self(0);
+
+    #[inline(always)]
+    fn new(is_shared: bool, is_second: bool) -> Self {
+        Self(u64::from(is_shared) + u64::from(is_shared & is_second))
+    }
+
+    /// Returns the share that has `id`, given which of two consecutive entries have its tick.
+    #[inline(always)]
+    pub(super) fn for_id(id: u64, has_left: bool, has_right: bool) -> Self {
+        Self::new(has_left & has_right, id >= HALF_SPAN)
+    }
+
+    #[inline(always)]
+    pub(super) fn is_second(self) -> bool {
+        self.0 == 2
+    }
+
+    /// Maps `hash` to an id of the share.
+    #[inline(always)]
+    fn reduce_id(self, hash: u64) -> u64 {
+        let id_span = u64::MAX >> self.0.min(1);
+        let reduce = |id: u64| if id < id_span { id } else { id - id_span };
+        reduce(reduce(hash)) + if self.is_second() { HALF_SPAN } else { 0 }
+    }
+}
 
 /// The entries that share a tick, and divide the 64-bit ids evenly among them.
 #[derive(Clone, Copy, Debug)]
@@ -325,13 +358,14 @@ impl Depot {
             value_head.first_chunk()?,
             value_head.last_chunk()?,
         ];
-        is_valid.then_some(words.map(|word| u64::from_be_bytes(*word)))
+        is_valid.then_some(words.map(|word| u64::from_ne_bytes(*word)))
     }
 
     /// Returns the head with `words`. Its tick is negative if the timestamp is none of a tick. It
     /// has no branch that depends on `words`.
     #[inline(always)]
-    pub(super) fn parse_head(&self, [timestamp, id, first, last]: HeadWords) -> EntryHead {
+    pub(super) fn parse_head(&self, words: HeadWords) -> EntryHead {
+        let [timestamp, id, first, last] = words.map(u64::from_be);
         let offset = timestamp.wrapping_sub(FIRST_TIMESTAMP);
         let mut tick = offset;
         if self.resolution_us != 1 {
@@ -354,7 +388,7 @@ impl Depot {
     }
 
     /// Returns the first of the two indexes that may have `tick`, or -1 if it is negative or may have more than two
-    /// entries. This and the next two steps of identifying a head have no branch that depends on it.
+    /// entries. It has no branch that depends on `tick`.
     #[inline(always)]
     pub(super) fn find_first_candidate(&self, tick: i64) -> i64 {
         let start = tick as f64 * self.entries_per_tick;
@@ -363,33 +397,10 @@ impl Depot {
         if is_pair & (tick >= 0) { convert_integer(first) as i64 } else { -1 }
     }
 
-    /// Returns whether entry `index`, which has `hashes`, has `tick`.
+    /// Returns the tick of the evenly spaced entry `index`, whose first hash is `fraction`.
     #[inline(always)]
-    pub(super) fn has_tick(&self, index: u64, hashes: HashStream, tick: i64) -> bool {
-        self.get_exact_tick(index, hashes).floor() == tick as f64
-    }
-
-    /// Returns the index of the entry whose version 0 has `head`, or -1 if it is neither `first_index` nor the next.
-    /// `candidates` has their hashes, and whether they have the tick of `head`.
-    #[inline(always)]
-    pub(super) fn identify_head(
-        &self,
-        head: EntryHead,
-        first_index: i64,
-        candidates: [(HashStream, bool); 2],
-    ) -> i64 {
-        let [(left, has_left), (right, has_right)] = candidates;
-        let is_shared = has_left & has_right;
-        let is_right = if is_shared { head.id >= HALF_SPAN } else { has_right };
-        let hashes = if is_right { right } else { left };
-
-        let expected = self.assemble_head(head.tick, hashes, is_shared, is_right);
-        let is_match = (first_index >= 0)
-            & (has_left | has_right)
-            & (head.id == expected.id)
-            & (head.value_words[0] == expected.value_words[0])
-            & (head.value_words[1] == expected.value_words[1]);
-        if is_match { first_index + i64::from(is_right) } else { -1 }
+    pub(super) fn get_tick(&self, index: u64, fraction: f64) -> f64 {
+        self.convert_to_ticks(index as i64 as f64 + fraction).floor()
     }
 
     /// Returns the head of version 0 of entry `index`, in a depot with short ticks. It has no branch
@@ -400,23 +411,22 @@ impl Depot {
         let (tick, hashes) = (get_tick(index), self.get_hashes(index));
         let is_second = (get_tick(index.wrapping_sub(1)) == tick) & (index > 0);
         let is_shared = is_second | (get_tick(index.wrapping_add(1)) == tick);
-        self.assemble_head(convert_integer(tick) as i64, hashes, is_shared, is_second)
+        self.assemble_head(
+            convert_integer(tick) as i64,
+            hashes,
+            TickShare::new(is_shared, is_second),
+        )
     }
 
-    /// Returns the head of version 0 of an entry that has its tick to itself, or else `is_shared`
-    /// with one other.
+    /// Returns the head of version 0 of an entry that has `share` of the ids of its tick.
     #[inline(always)]
-    fn assemble_head(
+    pub(super) fn assemble_head(
         &self,
         tick: i64,
         hashes: HashStream,
-        is_shared: bool,
-        is_second: bool,
+        share: TickShare,
     ) -> EntryHead {
-        let id_span = if is_shared { HALF_SPAN } else { u64::MAX };
-        let reduce = |id: u64| if id < id_span { id } else { id - id_span };
-        let id_start = if is_shared & is_second { HALF_SPAN } else { 0 };
-        let id = id_start + reduce(reduce(hashes.get_word(1)));
+        let id = share.reduce_id(hashes.get_word(1));
         let position = get_value_position(0);
         let (first, second) = (hashes.get_word(position + 1), hashes.get_word(position + 2));
         let mask = u64::MAX.unbounded_shl(self.count_padding_bits());

@@ -52,6 +52,19 @@ impl ReadSchedule {
     }
 }
 
+/// Returns `2 ^ exponent` with a relative error below 10^-5, for `exponent` from 0 to 1000. Unlike [`f64::exp2`], it is
+/// vectorized.
+#[inline(always)]
+fn compute_power_of_two(exponent: f64) -> f64 {
+    // This sum has the nearest integer in its lowest bits.
+    const ROUNDING_ADDEND: f64 = (3_u64 << 51) as f64;
+    let sum = exponent + ROUNDING_ADDEND;
+    let rest = (exponent - (sum - ROUNDING_ADDEND)) * std::f64::consts::LN_2;
+    let series =
+        [120.0, 24.0, 6.0, 2.0, 1.0, 1.0].iter().fold(0.0, |it, divisor| it * rest + 1.0 / divisor);
+    f64::from_bits(series.to_bits().wrapping_add(sum.to_bits() << 52))
+}
+
 struct ReadSource {
     random: Xoshiro256PlusPlus,
     depots: WeightedAliasIndex<f64>,
@@ -59,7 +72,7 @@ struct ReadSource {
     mean_interval: f64,
     /// The share of lookups among the arrivals. The others start a scan.
     lookup_share: f64,
-    /// The logarithm of the ratio between the bounds of `lookup_recent_age_s`.
+    /// The binary logarithm of the ratio between the bounds of `lookup_recent_age_s`.
     recent_age_span: f64,
     /// The bound on the ages of reads.
     read_history: f64,
@@ -79,7 +92,7 @@ impl ReadSource {
             next_time: start,
             mean_interval: 1.0 / arrival_rate,
             lookup_share: lookup_ratio / arrival_ratio,
-            recent_age_span: (mix.lookup_recent_age_s[1] / mix.lookup_recent_age_s[0]).ln(),
+            recent_age_span: (mix.lookup_recent_age_s[1] / mix.lookup_recent_age_s[0]).log2(),
             read_history: mix.get_read_history(history.length),
         };
         source.draw_arrival();
@@ -101,8 +114,9 @@ impl ReadSource {
         let mix = &history.mix;
         let depots: [u16; BLOCK_LENGTH] = from_fn(|_| self.random.sample(&self.depots) as u16);
         let fractions: [f64; BLOCK_LENGTH] = from_fn(|_| self.draw_fraction());
-        let recent_ages = fractions
-            .map(|fraction| mix.lookup_recent_age_s[0] * (fraction * self.recent_age_span).exp());
+        let recent_ages = fractions.map(|fraction| {
+            mix.lookup_recent_age_s[0] * compute_power_of_two(fraction * self.recent_age_span)
+        });
         block.clear();
         for ((depot, fraction), recent_age) in depots.into_iter().zip(fractions).zip(recent_ages) {
             let (time, depot) = (self.next_time, history.get_depot(depot));
