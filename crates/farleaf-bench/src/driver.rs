@@ -22,6 +22,8 @@ use crate::plan::Plan;
 pub(crate) use library::connect_worker;
 pub(crate) use valkey::read_valkey_info;
 
+const COMPLETIONS_PER_GROUP: usize = 16;
+
 /// The counter of the operations that a worker has committed for others.
 pub(crate) const SERVED_COUNTER: &str = "delegated_served";
 /// The counters of uncommon events start with this.
@@ -50,9 +52,10 @@ pub(crate) trait Driver {
     /// Returns a request whose reply arrived before the last `poll` returned.
     fn pop_completion(&mut self) -> Option<Completion>;
 
-    /// Appends at most `limit` results of `pop_completion` to `completions`, with one dynamic call.
-    fn pop_completions(&mut self, completions: &mut Vec<Completion>, limit: usize) {
-        completions.extend(std::iter::from_fn(|| self.pop_completion()).take(limit));
+    /// Moves some results of `pop_completion` into the empty `completions`, with one dynamic call.
+    fn pop_completions(&mut self, completions: &mut Vec<Completion>) {
+        completions
+            .extend(std::iter::from_fn(|| self.pop_completion()).take(COMPLETIONS_PER_GROUP));
     }
 
     /// Returns totals since the connection began, among them `sent_bytes` and `received_bytes`.

@@ -3,16 +3,48 @@
 
 #![allow(unsafe_code)]
 
+use std::task::Waker;
+
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts loading every cache line of `value`.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let skew = start.addr() % CACHE_LINE_BYTES;
-    for line in 0..(skew + size_of_val(value)).div_ceil(CACHE_LINE_BYTES) {
-        prefetch_line(start.wrapping_sub(skew).wrapping_add(line * CACHE_LINE_BYTES));
+    // The number of steps does not depend on the alignment, which the branch predictor cannot know.
+    let (mut offset, last_offset) = (0, size_of_val(value).saturating_sub(1));
+    while offset < last_offset {
+        prefetch_line(start.wrapping_add(offset));
+        offset += CACHE_LINE_BYTES;
     }
+    prefetch_line(start.wrapping_add(last_offset));
+}
+
+/// Starts loading the two cache lines that are nearest to `value`, which is an element of an array.
+#[inline(always)]
+pub fn prefetch_neighbors<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_line(start.wrapping_sub(CACHE_LINE_BYTES / 2));
+    prefetch_line(start.wrapping_add(CACHE_LINE_BYTES / 2));
+}
+
+/// Starts to take a later element of the array that `element` is in from the other cores, for a write.
+#[inline(always)]
+pub fn prefetch_ahead<T>(element: &T) {
+    const DISTANCE: usize = 6;
+    let later = std::ptr::from_ref(element).wrapping_add(DISTANCE).cast::<u8>();
+    let offsets = (0..size_of::<T>()).step_by(CACHE_LINE_BYTES);
+    offsets.for_each(|offset| prefetch_for_write(later.wrapping_add(offset)));
+}
+
+/// Starts to take the task of `waker` from the other cores. The data of a waker is usually its task, whose first bytes
+/// have its header and a small future.
+#[inline(always)]
+pub fn prefetch_task(waker: &Waker) {
+    const TASK_LINE_COUNT: usize = 6;
+    let task = waker.data().cast::<u8>();
+    (0..TASK_LINE_COUNT)
+        .for_each(|line| prefetch_for_write(task.wrapping_add(line * CACHE_LINE_BYTES)));
 }
 
 /// Starts to take the cache line at `pointer` from the other cores, for a write. Any address is safe.

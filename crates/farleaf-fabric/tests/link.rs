@@ -45,18 +45,18 @@ fn verbs_share_a_frame_and_each_ticket_gets_its_own_bytes() {
 }
 
 #[test]
-fn a_read_extends_only_the_last_result_of_an_unsent_frame() {
+fn the_reads_of_a_list_take_room_in_the_window_and_share_one_result() {
     let link = create_link();
-    let (mut first, mut second) = (link.read(ADDRESS, 8), link.read(ADDRESS, 8));
-    assert_eq!(link.extend_read(&mut first, ADDRESS, 8), None);
-    assert_eq!(link.extend_read(&mut second, ADDRESS, 8), Some(8));
+    let (mut list, window_bytes) = (link.create_read_list(), link.get_free_read_bytes());
+    assert_eq!([8, 8].map(|length| list.push_read(ADDRESS, length)), [0, 8]);
+    assert_eq!((link.get_free_read_bytes(), link.get_unsent_count()), (window_bytes - 16, 0));
+    let (first, second) = (link.read(ADDRESS, 8), link.post_reads(&mut list));
+    assert_eq!(list.push_read(ADDRESS, 24), 0);
     link.take_request().unwrap();
-    // The next frame ends where `second` does.
-    link.read(ADDRESS, 24);
-    assert_eq!(link.extend_read(&mut second, ADDRESS, 8), None);
     link.deliver_reply(encode_reply(b"first...second..third...", false));
     assert_eq!(first.get_data(), Some(&b"first..."[..]));
     assert_eq!(second.get_data(), Some(&b"second..third..."[..]));
+    assert_eq!(link.get_free_read_bytes(), link.get_window_bytes() - 24);
 }
 
 #[test]

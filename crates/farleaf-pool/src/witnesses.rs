@@ -1,7 +1,7 @@
 //! The proof that a member was still in the pool when it served a read.
 //!
 //! An evicted member may still answer. So a read also needs a *witness*, which is any other member that shares a
-//! shard with that member, to accept a frame that left after the read was posted. The first to answer counts.
+//! shard with that member, to accept a frame that left after the read began. The first to answer counts.
 //!
 //! If both have accepted a frame, no later epoch has had a session. Such a session needs all of its members in
 //! its epoch, so both would have been evicted before either left this one. They are in different failure domains,
@@ -26,12 +26,23 @@ pub(crate) struct Witnesses {
     accepted_number: Cell<u64>,
 }
 
-/// Completes when a witness has accepted a frame that left after its creation.
+/// The moment at which a read began, as the number of the last frame that had left.
+#[derive(Clone, Copy)]
+pub struct ReadStart(u64);
+
+impl ReadStart {
+    /// Returns whether no frame has left since, so that it is also the start of a read that begins now.
+    #[inline(always)]
+    pub(crate) fn is_current(self, fabric: &Fabric) -> bool {
+        self.0 == fabric.get_last_frame_number()
+    }
+}
+
+/// Completes when a witness has accepted a frame that left after `start`.
 #[derive(Clone)]
 pub(crate) struct Confirmation {
     witnesses: Rc<Witnesses>,
-    /// The number of the last frame that had left.
-    frame_number: u64,
+    pub(crate) start: ReadStart,
 }
 
 impl Witnesses {
@@ -61,9 +72,21 @@ impl Witnesses {
 
     /// Ensures that a witness gets another frame. Under load that frame is sent anyway.
     #[inline(always)]
-    pub(crate) fn request_confirmation(self: &Rc<Self>) -> Confirmation {
+    pub(crate) fn start_read(&self) -> ReadStart {
         self.links[self.preferred_index.get()].request_frame();
-        Confirmation { witnesses: self.clone(), frame_number: self.fabric.get_last_frame_number() }
+        ReadStart(self.fabric.get_last_frame_number())
+    }
+
+    /// `start` is a result of [`Witnesses::start_read`].
+    #[inline(always)]
+    pub(crate) fn create_confirmation(self: &Rc<Self>, start: ReadStart) -> Confirmation {
+        Confirmation { witnesses: self.clone(), start }
+    }
+
+    /// Returns the confirmation of a read that begins now.
+    #[inline(always)]
+    pub(crate) fn request_confirmation(self: &Rc<Self>) -> Confirmation {
+        self.create_confirmation(self.start_read())
     }
 
     #[inline(never)]
@@ -81,17 +104,10 @@ impl Witnesses {
 }
 
 impl Confirmation {
-    /// Returns whether no frame has left since its creation, so that it also confirms a read that is posted now.
-    #[inline(always)]
-    pub(crate) fn is_current(&self, fabric: &Fabric) -> bool {
-        self.frame_number == fabric.get_last_frame_number()
-            || fabric.has_bug(SeededBug("reuse-earlier-confirmation"))
-    }
-
     /// Returns whether it is complete. Otherwise the waker of `context` is woken when that may have changed.
     #[inline]
     pub(crate) fn poll_completion(&self, context: &mut Context<'_>) -> bool {
-        self.witnesses.accepted_number.get() > self.frame_number
-            || self.witnesses.poll_witnesses(self.frame_number, context)
+        self.witnesses.accepted_number.get() > self.start.0
+            || self.witnesses.poll_witnesses(self.start.0, context)
     }
 }

@@ -314,10 +314,23 @@ impl Engine {
     /// Returns the next finished request.
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
+        self.prepare_completion();
+        self.worker.pending.pop_completion()
+    }
+
+    /// Replaces the contents of `completions` by the next finished requests, without a copy. It is then empty only if
+    /// there are none.
+    pub fn pop_completions(&mut self, completions: &mut Vec<Completion>) {
+        completions.clear();
+        self.prepare_completion();
+        self.worker.pending.swap_completions(completions);
+    }
+
+    #[inline]
+    fn prepare_completion(&mut self) {
         while self.deferred_reads.is_some() && !self.worker.pending.has_completion() {
             self.resume_reads(self.max_result_count);
         }
-        self.worker.pending.pop_completion()
     }
 
     /// Returns whether [`Engine::pop_completion`] has a result, or has reads to answer.
@@ -495,9 +508,13 @@ impl Engine {
             return;
         }
         let timeout = self.worker.options.timeout;
-        if self.timeout_check.take().is_some() {
-            self.attach_lookups(|lookup| now >= lookup.started_at + timeout);
-            if self.worker.pending.fail_timed_out() {
+        if self.timeout_check.take().is_some() && self.worker.pending.needs_timeout_search() {
+            let earliest_start = Cell::new(now);
+            self.attach_lookups(|lookup| {
+                earliest_start.update(|start| start.min(lookup.started_at));
+                now >= lookup.started_at + timeout
+            });
+            if self.worker.pending.fail_timed_out(earliest_start.get()) {
                 self.drop_failed_requests();
             }
         }

@@ -2,9 +2,7 @@
 
 use std::collections::VecDeque;
 
-use farleaf_fabric::prefetch_for_write;
-
-const PREFETCH_DISTANCE: usize = 4;
+use farleaf_fabric::prefetch_ahead;
 
 /// Appends the result of `create`, and prefetches the memory of a later item.
 ///
@@ -16,6 +14,5 @@ pub fn push_created<T>(queue: &mut VecDeque<T>, create: impl FnOnce() -> T) {
     while queue.len() == queue.capacity() {
         queue.reserve(1);
     }
-    let item = std::ptr::from_mut(queue.push_back_mut(create()));
-    prefetch_for_write(item.wrapping_add(PREFETCH_DISTANCE).cast());
+    prefetch_ahead(queue.push_back_mut(create()));
 }

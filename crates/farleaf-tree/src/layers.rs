@@ -179,11 +179,12 @@ impl Layers {
         self.writer.poll_block_writes(context);
     }
 
-    /// Adds the messages of the mailbox to the frames that are about to leave. It follows everything else.
+    /// Adds the messages of the mailbox and the reads of lookups to the frames that are about to leave. It follows everything else.
     pub(crate) fn flush_messages(&self, context: &mut task::Context<'_>) {
         self.admission.update_limits(self.responder.get_unanswered_count());
         self.inbox.flush();
         self.outbox.flush(context);
+        self.reader.flush_reads();
     }
 
     /// Starts the writes that have waited for their holders, for as long as `can_start` holds.

@@ -59,5 +59,7 @@ pub use request::*;
 pub use restore::{KeyRangeSet, PoolHistory, RestoreAccess, read_pool_history};
 pub use salvage::{RecoveryOptions, RecoveryReport, recover_pool};
 pub use setup::format_pool;
+#[doc(hidden)]
+pub use slot_table::SlotTable;
 pub use statistics::Statistics;
 pub use write::parse_integer;

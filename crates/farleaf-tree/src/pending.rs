@@ -22,7 +22,6 @@ use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Cause, Completion, Error, Request, Response, Write};
 use crate::slot_table::SlotTable;
 
-const PREFETCH_DISTANCE: usize = 8;
 /// A scan page counts as one more operation per this many entries, up to about its size limit.
 const SCAN_ENTRIES_PER_WEIGHT: usize = 32;
 const MAX_SCAN_WEIGHT: usize = 256;
@@ -123,6 +122,8 @@ struct State {
     next_serial: u32,
     arrival_count: u32,
     detached_count: usize,
+    /// No request has an earlier `started_at`. Each search for timeouts makes it exact.
+    earliest_start: Timestamp,
     /// When a full pool has last refused a request.
     refused_at: Option<Timestamp>,
     /// Indexed by [`Lane`].
@@ -139,6 +140,7 @@ impl State {
     fn insert(&mut self, tag: u64, request: Request, times: [Timestamp; 2]) -> RequestId {
         self.next_serial = self.next_serial.wrapping_add(1);
         let (serial, [submitted_at, started_at]) = (self.next_serial, times);
+        self.earliest_start = self.earliest_start.min(started_at);
         let index = self.requests.insert(PendingRequest {
             tag,
             request,
@@ -152,9 +154,6 @@ impl State {
             refusal_count: 0,
             is_step: false,
         });
-        if let Some(&later) = self.requests.iterate_free_indexes().nth(PREFETCH_DISTANCE) {
-            self.requests.prefetch_slot(later);
-        }
         RequestId { index, serial }
     }
 
@@ -363,7 +362,9 @@ impl PendingTable {
         let mut state = self.state.borrow_mut();
         state.arrival_count = state.arrival_count.wrapping_add(1);
         state.detached_count += 1;
-        DetachedLookup { key, tag, started_at: started_at.min(self.fabric.get_time()) }
+        let started_at = started_at.min(self.fabric.get_time());
+        state.earliest_start = state.earliest_start.min(started_at);
+        DetachedLookup { key, tag, started_at }
     }
 
     /// Moves a lookup into the table, as a request that is not running.
@@ -537,7 +538,9 @@ impl PendingTable {
 
     /// Lets a request of several steps time out one timeout after `started_at`.
     pub(crate) fn set_timeout_start(&self, id: RequestId, started_at: Timestamp) {
-        if let Some(pending) = self.state.borrow_mut().find_mut(id) {
+        let mut state = self.state.borrow_mut();
+        state.earliest_start = state.earliest_start.min(started_at);
+        if let Some(pending) = state.find_mut(id) {
             pending.started_at = started_at;
         }
     }
@@ -559,20 +562,17 @@ impl PendingTable {
         round_trips: Option<u32>,
     ) {
         let state = &mut *self.state.borrow_mut();
+        state.requests.prefetch_slot(id.index);
         state.results.push((id, result, round_trips));
     }
 
-    /// Turns the results so far into completions. In a batch, the cache misses overlap.
+    /// Turns the results so far into completions.
     pub(crate) fn flush_results(&self) {
         let state = &mut *self.state.borrow_mut();
         let (now, round_trip_ns) =
             (self.fabric.get_time(), self.fabric.get_frame_round_trip().as_nanos() as u64 as f32);
         let mut results = std::mem::take(&mut state.results);
-        let mut remaining = results.drain(..);
-        while let Some((id, mut result, round_trips)) = remaining.next() {
-            if let Some(later) = remaining.as_slice().get(PREFETCH_DISTANCE) {
-                state.requests.prefetch_slot(later.0.index);
-            }
+        for (id, mut result, round_trips) in results.drain(..) {
             if let Some(lost_ranges) = &state.lost_ranges
                 && let Some(pending) = state.find(id)
             {
@@ -590,7 +590,6 @@ impl PendingTable {
                 .unwrap_or(((now.0 - submitted_at.0) as f32 / round_trip_ns + 0.5) as u32);
             push_created(&mut state.completions, || Completion { tag, result, round_trips });
         }
-        drop(remaining);
         state.results = results;
     }
 
@@ -632,6 +631,13 @@ impl PendingTable {
         self.state.borrow_mut().completions.pop_front()
     }
 
+    /// Exchanges the completions for the empty `completions`.
+    #[inline]
+    pub(crate) fn swap_completions(&self, completions: &mut Vec<Completion>) {
+        let own = &mut self.state.borrow_mut().completions;
+        *completions = std::mem::replace(own, std::mem::take(completions).into()).into();
+    }
+
     /// Returns the time until half of the timeout of a pending request has passed.
     pub(crate) fn get_time_to_half_timeout(&self, id: RequestId) -> Option<Duration> {
         let started_at = self.state.borrow().find(id)?.started_at;
@@ -646,17 +652,26 @@ impl PendingTable {
         Some(*count)
     }
 
-    /// Fails the requests that have timed out, and returns whether there were any.
-    pub(crate) fn fail_timed_out(&self) -> bool {
-        let now = self.fabric.get_time();
+    /// Returns whether a request may have timed out. A search takes time for every pending request.
+    pub(crate) fn needs_timeout_search(&self) -> bool {
+        self.fabric.get_time() >= self.state.borrow().earliest_start + self.timeout
+            || self.get_request_count() == 0
+    }
+
+    /// Fails the requests that have timed out, and returns whether there were any. No detached lookup began before
+    /// `earliest_lookup_start`.
+    pub(crate) fn fail_timed_out(&self, earliest_lookup_start: Timestamp) -> bool {
+        let (now, earliest_start) = (self.fabric.get_time(), Cell::new(earliest_lookup_start));
         self.earliest_write_start.set(None);
         let expired = self.state.borrow().list_ids(|pending| {
             let is_expired = now >= pending.get_deadline(self.timeout, self.outcome_timeout);
             if !is_expired {
                 self.record_write_start(pending);
+                earliest_start.update(|start| start.min(pending.started_at));
             }
             is_expired
         });
+        self.state.borrow_mut().earliest_start = earliest_start.get();
         self.fail_with_steps(&expired, |id| self.get_timeout_cause(id));
         if self.get_request_count() == 0 {
             self.state.borrow_mut().requests = SlotTable::default();

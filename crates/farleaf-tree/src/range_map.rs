@@ -73,7 +73,12 @@ impl<V> RangeMap<V> {
         let chunk_index = self.last_heads.partition_point(|&last| last < head);
         let chunk = self.chunks.get(chunk_index)?;
         let index = list_steps().fold(0, |index, step| chunk.advance_search(index, step, head));
-        self.skip_ties(Cursor(chunk_index, index), probe, head)
+        let cursor = Cursor(chunk_index, index);
+        if self.has_tie(cursor, probe, head) {
+            self.compare_tails(cursor, probe, head)
+        } else {
+            Some(cursor)
+        }
     }
 
     /// As [`RangeMap::seek`] for up to [`PREFETCH_GROUP`] probes, and calls `prefetch_value` for each result.
@@ -105,18 +110,23 @@ impl<V> RangeMap<V> {
         }
         for ((result, &probe), &mut (head, cursor)) in results.iter_mut().zip(probes).zip(searches)
         {
-            *result = (head <= last_head).then(|| self.skip_ties(cursor, probe, head)).flatten();
-            result.inspect(|&cursor| prefetch_value(self.get(cursor)));
+            // A result that either branch may produce would pass through memory, and stall on store forwarding.
+            if head > last_head || self.has_tie(cursor, probe, head) {
+                *result =
+                    (head <= last_head).then(|| self.compare_tails(cursor, probe, head)).flatten();
+            } else {
+                *result = Some(cursor);
+                prefetch_value(self.get(cursor));
+            }
         }
         results
     }
 
-    /// Finishes a search at `cursor`, the first item whose head is not below `head`, that of `probe`.
+    /// Returns whether the whole keys decide a search at `cursor`, the first item whose head is not below `head`, that
+    /// of `probe`.
     #[inline(always)]
-    fn skip_ties(&self, cursor: Cursor, probe: Probe<'_>, head: u128) -> Option<Cursor> {
-        let is_tie = self.chunks[cursor.0].heads[cursor.1] == head
-            && (!probe.is_below || is_truncated(head));
-        if is_tie { self.compare_tails(cursor, probe, head) } else { Some(cursor) }
+    fn has_tie(&self, cursor: Cursor, probe: Probe<'_>, head: u128) -> bool {
+        self.chunks[cursor.0].heads[cursor.1] == head && (!probe.is_below || is_truncated(head))
     }
 
     #[inline(never)]

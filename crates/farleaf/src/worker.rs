@@ -215,6 +215,12 @@ impl Worker {
         self.engine.pop_completion()
     }
 
+    /// As [`Worker::pop_completion`] for several requests, which saves moving each. It replaces the contents of
+    /// `completions`, and leaves it empty only if no request has finished.
+    pub fn pop_completions(&mut self, completions: &mut Vec<Completion>) {
+        self.engine.pop_completions(completions);
+    }
+
     /// See [`Engine::request_fences`].
     pub(crate) fn request_fences(
         &mut self,

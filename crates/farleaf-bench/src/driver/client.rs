@@ -13,12 +13,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use farleaf::{Client, Completion, Options, Request};
+use farleaf_fabric::{prefetch, prefetch_task};
+use farleaf_tree::push_created;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::task::yield_now;
 
 use super::Driver;
 use super::library::list_counters;
 use crate::counters::Counters;
+
+const PREFETCH_DISTANCE: usize = 4;
 
 /// What the generator shares with its tasks.
 #[derive(Default)]
@@ -51,12 +55,14 @@ async fn run_requests(client: Client, queues: Rc<RefCell<Queues>>) {
         let (tag, request) = poll_fn(|context| {
             let Queues { requests, idle_wakers, .. } = &mut *queues.borrow_mut();
             let request = requests.pop_front();
+            requests.get(PREFETCH_DISTANCE).map(prefetch);
             idle_wakers.extend(request.is_none().then(|| context.waker().clone()));
             request.map_or(Poll::Pending, Poll::Ready)
         })
         .await;
         let result = client.execute(request).await;
-        queues.borrow_mut().completions.push_back(Completion { tag, result, round_trips: 0 });
+        let completions = &mut queues.borrow_mut().completions;
+        push_created(completions, || Completion { tag, result, round_trips: 0 });
     }
 }
 
@@ -65,6 +71,7 @@ impl ClientDriver {
     fn assign_tasks(&self) {
         let Queues { requests, idle_wakers, .. } = &mut *self.queues.borrow_mut();
         for _ in 0..requests.len() {
+            idle_wakers.iter().nth_back(PREFETCH_DISTANCE).map(prefetch_task);
             match idle_wakers.pop() {
                 Some(waker) => waker.wake(),
                 None => {
@@ -78,7 +85,7 @@ impl ClientDriver {
 
 impl Driver for ClientDriver {
     fn submit(&mut self, tag: u64, request: Request) {
-        self.queues.borrow_mut().requests.push_back((tag, request));
+        push_created(&mut self.queues.borrow_mut().requests, || (tag, request));
     }
 
     fn poll(&mut self, timeout: Duration) -> Result<()> {

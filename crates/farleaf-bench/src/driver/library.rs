@@ -49,6 +49,10 @@ impl Driver for Worker {
         Worker::pop_completion(self)
     }
 
+    fn pop_completions(&mut self, completions: &mut Vec<Completion>) {
+        Worker::pop_completions(self, completions);
+    }
+
     fn get_counters(&self) -> Counters {
         list_counters(&Worker::get_metrics(self))
     }

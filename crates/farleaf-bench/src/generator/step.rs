@@ -31,7 +31,6 @@ use crate::workload::Mix;
 const OPERATIONS_PER_SLICE: f64 = 112.0;
 /// After this many slices it polls, even if it is behind.
 const SLICES_PER_TURN: usize = 36;
-const COMPLETIONS_PER_GROUP: usize = 16;
 const MAX_POLL_SECONDS: f64 = 0.02;
 const RETRY_DELAY_SECONDS: f64 = 0.02;
 /// A failure ends a run without a deadline if no write was acknowledged for this long beyond the
@@ -387,7 +386,7 @@ impl<'a> StepRunner<'a> {
         };
         let [mut group, mut next_group] = take(&mut self.completions);
         loop {
-            self.generator.driver.pop_completions(&mut next_group, COMPLETIONS_PER_GROUP);
+            self.generator.driver.pop_completions(&mut next_group);
             if group.is_empty() && next_group.is_empty() {
                 self.completions = [group, next_group];
                 return Ok(());

@@ -49,16 +49,16 @@ impl MailboxSpace {
     }
 }
 
-/// Delays the verbs of a mailbox until their frame leaves, so that they cover all that is queued.
+/// Delays verbs until their frame leaves, so that they cover all that is queued.
 #[derive(Default)]
-struct FrameTrigger {
+pub(crate) struct FrameTrigger {
     /// The reply count of the link when the wait began.
     reply_count: Cell<Option<u64>>,
 }
 
 impl FrameTrigger {
     /// Returns whether to post now. A link with several frames in flight may never be ready.
-    fn check_due(&self, link: &Link) -> bool {
+    pub(crate) fn check_due(&self, link: &Link) -> bool {
         let initial_count = self.reply_count.get().unwrap_or(link.get_reply_count());
         let is_due = link.is_ready()
             || (link.get_in_flight_count() > 0 && link.get_reply_count() != initial_count);

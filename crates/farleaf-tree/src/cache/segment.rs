@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::cmp::Ordering;
 
-use farleaf_fabric::prefetch;
+use farleaf_fabric::{prefetch, prefetch_neighbors};
 
 use super::directories::Directories;
 use crate::format::directory::Directory;
@@ -164,7 +164,9 @@ impl Segment {
 
     /// Ends the last child at `high`, and makes the segment searchable. It is not empty.
     pub(super) fn finish(&mut self, high: &[u8]) {
-        self.slots.shrink_to_fit();
+        // A segment that changes again is probably the last of a run, and would be copied for each new child.
+        let spare_count = if self.scale == 0.0 { 0 } else { self.slots.len() / 16 };
+        self.slots.shrink_to(self.slots.len() + spare_count);
         self.directories.shrink_to_fit();
         let last_index = self.slots.len() - 1;
         self.first_word = self.slots[0].word;
@@ -256,7 +258,7 @@ impl Segment {
         };
         let distance = (rank.checked_sub(self.first_word)? / 2) as i64 as f32 * 2.0;
         let index = ((distance * self.scale) as u32 as usize).min(self.slots.len().checked_sub(1)?);
-        prefetch(&self.slots[index.saturating_sub(1)..self.slots.len().min(index + 3)]);
+        prefetch_neighbors(&self.slots[index]);
         Some(Search { segment: self, rank, index })
     }
 
@@ -272,6 +274,10 @@ impl<'a> Search<'a> {
     pub(super) fn finish(mut self, probe: Probe<'_>) -> Option<CachedChild<'a>> {
         let (segment, slots) = (self.segment, &self.segment.slots[..]);
         let is_left = |slot: &Slot| slot.word <= self.rank;
+        // The estimate is often off by one, in a direction that the branch predictor cannot know.
+        let next = slots[(self.index + 1).min(slots.len() - 1)];
+        let is_low = is_left(&next) & (self.index + 1 < slots.len());
+        self.index = self.index + usize::from(is_low) - usize::from(!is_left(&slots[self.index]));
         let mut step_count = 0;
         loop {
             if !is_left(&slots[self.index]) {

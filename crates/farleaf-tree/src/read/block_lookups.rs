@@ -1,14 +1,15 @@
 //! The lookups that one block of a cached leaf answers, which are most. They stay detached from the table of
-//! pending requests and need no allocation, and consecutive ones for one member share one `PendingRead`.
+//! pending requests and need no allocation, and those in one frame share one `PendingRead`.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::mem::take;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task;
 
-use farleaf_fabric::{Purpose, SeededBug, prefetch};
-use farleaf_pool::PendingRead;
+use farleaf_fabric::{Purpose, SeededBug, prefetch, prefetch_ahead};
+use farleaf_pool::{PendingRead, ReadBatch, ReadStart, ReplyGate, Session};
 
 use super::locator::Locator;
 use super::lookup::Lookup;
@@ -29,10 +30,14 @@ const PREFETCH_DISTANCE_BYTES: usize = 512;
 /// A read of a large block is a batch by itself, and is prefetched this many batches ahead.
 const PREFETCH_DISTANCE_BATCHES: usize = 2;
 
+/// The lookups that one call of [`BlockLookups::poll_batch`] answers at most.
+const MAX_ANSWER_COUNT: usize = 16;
+
 /// A lookup that waits for the block of its cell.
 struct PostedLookup {
     lookup: DetachedLookup,
     window: Window,
+    start: ReadStart,
     /// Where the bytes of `window` start in the result of its batch.
     result_offset: u32,
     slot: u8,
@@ -41,7 +46,7 @@ struct PostedLookup {
 impl PostedLookup {
     /// Returns its own part of `read`, which is that of its batch.
     fn slice_read(&self, read: &PendingRead) -> PendingRead {
-        read.slice_result(self.result_offset as usize, self.window.get_bytes().1)
+        read.slice_batch(self.result_offset as usize, self.window.get_bytes().1, self.start)
     }
 }
 
@@ -52,19 +57,50 @@ struct Batch {
 }
 
 /// The lookups of one member, in the order of its frames.
-#[derive(Default)]
 struct MemberQueue {
     batches: VecDeque<Batch>,
     lookups: VecDeque<PostedLookup>,
+    /// The reads of the last `open_count` lookups, which wait for the next frame.
+    open_batch: ReadBatch,
+    open_count: usize,
+    gate: ReplyGate,
 }
 
 impl MemberQueue {
-    /// Gives the first lookup a batch of its own.
+    fn new(session: &Session, member: usize) -> Self {
+        let (batches, lookups, open_count, gate) = Default::default();
+        Self { batches, lookups, open_batch: ReadBatch::new(session, member), open_count, gate }
+    }
+
+    /// As [`ReadBatch::push_read`], for the next lookup.
+    #[inline(always)]
+    fn push_read(&mut self, session: &Session, window: Window) -> Option<(usize, ReadStart)> {
+        if self.open_batch.is_full() {
+            self.post_open_batch(session);
+        }
+        (!session.fabric.has_bug(SeededBug("share-earlier-read"))).then_some(())?;
+        let read =
+            self.open_batch.push_read(session, window.child.pointer.node, window.get_bytes());
+        read.inspect(|_| self.open_count += 1)
+    }
+
+    #[inline(never)]
+    fn post_open_batch(&mut self, session: &Session) {
+        let (read, lookup_count) =
+            (self.open_batch.post_reads(session), take(&mut self.open_count));
+        self.batches
+            .extend(read.filter(|_| lookup_count > 0).map(|read| Batch { read, lookup_count }));
+    }
+
+    /// Gives the first half of the first batch a batch of its own.
     fn split_first_batch(&mut self) {
-        let (batch, first) = (&mut self.batches[0], &mut self.lookups[0]);
-        let read = first.slice_read(&batch.read);
-        (batch.lookup_count, first.result_offset) = (batch.lookup_count - 1, 0);
-        self.batches.push_front(Batch { read, lookup_count: 1 });
+        let batch = &mut self.batches[0];
+        let lookup_count = batch.lookup_count / 2;
+        let last = &self.lookups[lookup_count - 1];
+        let length = last.result_offset as usize + last.window.get_bytes().1;
+        let read = batch.read.slice_batch(0, length, last.start);
+        batch.lookup_count -= lookup_count;
+        self.batches.push_front(Batch { read, lookup_count });
     }
 
     /// Returns a read of `window` that an earlier lookup has posted.
@@ -87,7 +123,9 @@ pub(super) struct BlockLookups {
 
 impl BlockLookups {
     pub(super) fn new(locator: Rc<Locator>, scheduler: Rc<Scheduler>) -> Self {
-        let queues = (0..locator.session.get_member_count()).map(|_| MemberQueue::default());
+        let session = &locator.session;
+        let queues =
+            (0..session.get_member_count()).map(|member| MemberQueue::new(session, member));
         Self { queues: RefCell::new(queues.collect()), locator, scheduler }
     }
 
@@ -122,12 +160,18 @@ impl BlockLookups {
             }
             let position = position * geometry.get_slot_count() as f32;
             let slots = locator.lookup_margins.choose_slots(geometry, position);
-            let (window, slot) = (Window::for_slots(child, slots), geometry.clamp_slot(position));
-            let (member, offset) = self.post_read(&mut queues, member, window);
+            let (window, slot) =
+                (Window::for_slots(child, slots.clone()), geometry.clamp_slot(position));
+            let (member, offset, start) = match queues[member].push_read(&locator.session, window) {
+                Some((offset, start)) => (member, offset, start),
+                // Passing `window` would keep it in memory, where its copy stalls on store forwarding.
+                None => self.post_single_read(&mut queues, child, slots),
+            };
             let (result_offset, slot) = (offset as u32, slot as u8);
             push_created(&mut queues[member].lookups, || PostedLookup {
                 lookup: take(lookup),
                 window,
+                start,
                 result_offset,
                 slot,
             });
@@ -137,62 +181,65 @@ impl BlockLookups {
         locator.worker.pending.count_running_lookups(posted_count);
     }
 
-    /// Posts the read of one more lookup, probably to `member`. Returns the member whose last batch has it,
-    /// and its offset in the result of that batch.
-    #[inline(always)]
-    fn post_read(
+    /// Posts a batch with only a read of `slots`. Returns its member, the offset 0 of the read, and its start.
+    #[inline(never)]
+    fn post_single_read(
         &self,
         queues: &mut [MemberQueue],
-        member: usize,
-        window: Window,
-    ) -> (usize, usize) {
-        let (session, (start, length)) = (&self.locator.session, window.get_bytes());
-        if let Some(batch) = queues[member].batches.back_mut()
-            && let Some(offset) =
-                session.extend_read(&mut batch.read, window.child.pointer.node, start, length)
-        {
-            batch.lookup_count += 1;
-            return (member, offset);
-        }
-        (self.post_batch(queues, window), 0)
-    }
-
-    /// Starts a batch with a read of `window`, and returns its member.
-    #[inline(never)]
-    fn post_batch(&self, queues: &mut [MemberQueue], window: Window) -> usize {
-        let read = window.post_read(&self.locator.session);
-        let member = read.get_member(&self.locator.session);
-        let is_shared = self.locator.fabric.has_bug(SeededBug("share-earlier-read"));
+        child: Child,
+        slots: Range<usize>,
+    ) -> (usize, usize, ReadStart) {
+        let window = Window::for_slots(child, slots);
+        let (session, fabric) = (&self.locator.session, &self.locator.fabric);
+        let read = window.post_read(session);
+        let member = read.get_member(session);
+        let is_shared = fabric.has_bug(SeededBug("share-earlier-read"));
         let read =
             is_shared.then(|| queues[member].find_read(window)).flatten().unwrap_or(read.read);
+        let start = read.get_start();
+        queues[member].post_open_batch(session);
         queues[member].batches.push_back(Batch { read, lookup_count: 1 });
-        member
+        (member, 0, start)
     }
 
-    /// Answers the first batch of `member` if its blocks have arrived, and returns whether they have.
+    /// Posts the reads whose frames are about to leave.
+    pub(super) fn flush_reads(&self) {
+        let (session, _purpose) = (&self.locator.session, Purpose::Lookup.enter());
+        for queue in self.queues.borrow_mut().iter_mut().filter(|it| it.open_batch.is_due(session))
+        {
+            queue.post_open_batch(session);
+        }
+    }
+
+    /// Answers some lookups of the first batch of `member` if its blocks have arrived, and returns whether they have.
     pub(super) fn poll_batch(&self, member: usize, context: &mut task::Context<'_>) -> bool {
-        let queue = &mut self.queues.borrow_mut()[member];
-        let Some(Batch { read, lookup_count }) = queue.batches.front() else { return false };
+        let (session, queue) = (&*self.locator.session, &mut self.queues.borrow_mut()[member]);
+        let first = queue.batches.front_mut().filter(|_| !queue.gate.is_closed(session, member));
+        let Some(Batch { read, lookup_count }) = first else { return false };
         let bytes = match read.poll_data(context) {
             Some(bytes) => bytes,
             // A read that now waits for a slow primary must not block those behind it.
             None if read.is_repeated() => &[],
-            // The bytes of the first lookup may be durable before those of the others.
-            None if *lookup_count > 1 => {
+            // The first lookups may be durable or confirmed before the others.
+            None if *lookup_count > 1 && read.has_reply() => {
                 queue.split_first_batch();
                 return true;
             }
-            None => return false,
+            None => {
+                queue.gate.close_if_unanswered(session, member, read);
+                return false;
+            }
         };
-        self.locator.worker.pending.count_running_lookups(-(*lookup_count as isize));
-        prefetch(&bytes[..bytes.len().min(PREFETCH_DISTANCE_BYTES)]);
-        let later = queue.batches.get(PREFETCH_DISTANCE_BATCHES);
-        later.filter(|it| it.lookup_count == 1).inspect(|it| it.read.prefetch_data());
-        for posted in queue.lookups.range_mut(..*lookup_count) {
+        let count = MAX_ANSWER_COUNT.min(*lookup_count);
+        self.locator.worker.pending.count_running_lookups(-(count as isize));
+        for posted in queue.lookups.range_mut(..count) {
             self.answer_lookup(posted, read, bytes);
         }
-        queue.lookups.drain(..*lookup_count);
-        queue.batches.pop_front();
+        queue.lookups.drain(..count);
+        *lookup_count -= count;
+        queue.batches.pop_front_if(|batch| batch.lookup_count == 0);
+        let later = queue.batches.get(PREFETCH_DISTANCE_BATCHES - 1);
+        later.filter(|it| it.lookup_count == 1).inspect(|it| it.read.prefetch_data());
         true
     }
 
@@ -202,6 +249,7 @@ impl BlockLookups {
         let (start, length) = (posted.result_offset as usize, posted.window.get_bytes().1);
         let get_bytes = |start: usize| bytes.get(start..start + length).unwrap_or_default();
         prefetch(get_bytes(start + PREFETCH_DISTANCE_BYTES));
+        prefetch_ahead(posted);
         let view =
             posted.window.create_view(self.locator.session.get_checksum_key(), get_bytes(start));
         let (slot, key) = (usize::from(posted.slot), &posted.lookup.key[..]);
@@ -229,14 +277,17 @@ impl BlockLookups {
         mut filter: impl FnMut(DetachedLookup) -> Option<DetachedLookup>,
     ) {
         let mut taken_count = 0;
-        for MemberQueue { batches, lookups } in self.queues.borrow_mut().iter_mut() {
-            batches.retain_mut(|batch| {
-                let kept_count = rotate_items(lookups, batch.lookup_count, |posted| {
+        for MemberQueue { batches, lookups, open_count, gate, .. } in
+            self.queues.borrow_mut().iter_mut()
+        {
+            for count in batches.iter_mut().map(|it| &mut it.lookup_count).chain([open_count]) {
+                let kept_count = rotate_items(lookups, *count, |posted| {
                     Some(PostedLookup { lookup: filter(posted.lookup)?, ..posted })
                 });
-                taken_count += std::mem::replace(&mut batch.lookup_count, kept_count) - kept_count;
-                kept_count > 0
-            });
+                taken_count += std::mem::replace(count, kept_count) - kept_count;
+            }
+            batches.retain(|batch| batch.lookup_count > 0);
+            *gate = ReplyGate::default();
         }
         self.locator.worker.pending.count_running_lookups(-(taken_count as isize));
     }

@@ -127,6 +127,11 @@ impl Reader {
         self.scheduler.route_operations();
     }
 
+    /// Posts the reads of the lookups whose frames are about to leave.
+    pub(crate) fn flush_reads(&self) {
+        self.block_lookups.flush_reads();
+    }
+
     /// Advances the lookups and scans whose reads have returned, until the caller has `max_result_count` results
     /// to pop. Returns whether it has stopped for that reason.
     pub(crate) fn poll_reads(

@@ -3,12 +3,13 @@
 //! An operation waits in the queue of the memory server that has its next read. Only a read of a
 //! parent, of an overflow value or from a holder takes a task.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 use std::task;
 
 use farleaf_fabric::{Purpose, prefetch};
+use farleaf_pool::ReplyGate;
 use futures::channel::oneshot;
 
 use super::advance::advance_operation;
@@ -42,7 +43,13 @@ pub(super) struct Scheduler {
     /// The last one has finished last, and is the likeliest to be in the processor's cache.
     spare_operations: RefCell<Vec<Box<ReadOperation>>>,
     /// For each member, in the order of its frames.
-    queues: Vec<RefCell<VecDeque<Box<ReadOperation>>>>,
+    queues: Vec<RefCell<MemberQueue>>,
+}
+
+#[derive(Default)]
+struct MemberQueue {
+    operations: VecDeque<Box<ReadOperation>>,
+    gate: ReplyGate,
 }
 
 impl Scheduler {
@@ -102,16 +109,12 @@ impl Scheduler {
             operation.progress.round_trips += 1;
         }
         let purpose = match step {
-            Step::Wait => {
-                return self.queues[self.get_next_member(&operation)]
-                    .borrow_mut()
-                    .push_back(operation);
-            }
+            Step::Wait => return self.get_queue(&operation).operations.push_back(operation),
             // The read is older than those at the back of the queue.
             Step::Resume => {
-                return self.queues[self.get_next_member(&operation)]
-                    .borrow_mut()
-                    .push_front(operation);
+                let mut queue = self.get_queue(&operation);
+                queue.gate = ReplyGate::default();
+                return queue.operations.push_front(operation);
             }
             Step::Finish => return self.recycle_operation(operation),
             Step::WaitWithParent | Step::ReadParent | Step::SkipLinks(_) | Step::AskHolder(_) => {
@@ -204,19 +207,30 @@ impl Scheduler {
         read.main.get_member(&self.locator.session)
     }
 
+    fn get_queue(&self, operation: &ReadOperation) -> RefMut<'_, MemberQueue> {
+        self.queues[self.get_next_member(operation)].borrow_mut()
+    }
+
     /// Advances the first operation of `member` if its read has returned, and returns whether it has.
     pub(super) fn poll_operation(
         self: &Rc<Self>,
         member: usize,
         context: &mut task::Context<'_>,
     ) -> bool {
-        let mut queue = self.queues[member].borrow_mut();
-        let Some(operation) = queue.front_mut() else { return false };
+        let (session, mut member_queue) =
+            (&*self.locator.session, self.queues[member].borrow_mut());
+        let MemberQueue { operations: queue, gate } = &mut *member_queue;
+        let first = queue.front_mut().filter(|_| !gate.is_closed(session, member));
+        let Some(operation) = first else { return false };
         let Some(step) = advance_operation(&self.locator, operation, context) else {
+            if self.get_next_member(operation) == member {
+                let read = operation.reads.last().expect("a waiting operation has a read");
+                gate.close_if_unanswered(session, member, &read.main.read);
+                return false;
+            }
             // A read that is repeated on its primary moves to the queue of that member.
-            let is_moved = |it: &mut Box<ReadOperation>| self.get_next_member(it) != member;
-            let Some(operation) = queue.pop_front_if(is_moved) else { return false };
-            self.queues[self.get_next_member(&operation)].borrow_mut().push_back(operation);
+            let operation = queue.pop_front().expect("the first operation was polled");
+            self.get_queue(&operation).operations.push_back(operation);
             return true;
         };
         let operation = queue.pop_front().expect("the first operation has advanced");
@@ -225,7 +239,7 @@ impl Scheduler {
             next.reads.last().inspect(|it| it.main.read.prefetch_data());
             self.locator.worker.pending.prefetch_requests(next.job.get_request_id().as_slice());
         }
-        drop(queue);
+        drop(member_queue);
         self.take_step(operation, step);
         true
     }

@@ -13,9 +13,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use farleaf_fabric::prefetch_for_write;
-use farleaf_tree::{Cause, Error, Request, Response};
-use slab::Slab;
+use farleaf_fabric::{prefetch_ahead, prefetch_task};
+use farleaf_tree::{Cause, Error, Request, Response, SlotTable};
 
 /// The woken task may not poll its future soon, or ever. After this long the worker relays instead.
 pub(super) const RELAY_TIMEOUT: Duration = Duration::from_millis(1);
@@ -35,7 +34,7 @@ pub(super) struct Lane(Mutex<State>);
 /// A waker can own a task with a [`Ticket`], so none is woken or dropped while this is locked.
 #[derive(Default)]
 struct State {
-    slots: Slab<Slot>,
+    slots: SlotTable<Slot>,
     requests: Vec<(SlotIndex, Request)>,
     /// Published by the worker, and not yet in their slots.
     outcomes: Vec<(SlotIndex, Outcome)>,
@@ -100,12 +99,10 @@ impl Lane {
             return Err(Error::NotApplied(cause));
         }
         let slot = Slot::Pending { waker, is_read_only: request.is_read() };
-        let index = state.slots.insert(slot) as SlotIndex;
+        let index = state.slots.insert(slot);
         state.requests.push((index, request));
-        // The worker has read this buffer last. An element is at most two cache lines long.
-        let later = state.requests.as_ptr_range().end.wrapping_add(PREFETCH_DISTANCE).cast::<u8>();
-        prefetch_for_write(later);
-        prefetch_for_write(later.wrapping_add(64));
+        // The worker has read this buffer last.
+        prefetch_ahead(&state.requests[state.requests.len() - 1]);
         Ok((index, state.requests.len() == 1))
     }
 
@@ -120,13 +117,12 @@ impl Lane {
         let State { slots, requests, cancelled_indexes, .. } = &mut *self.lock_state();
         if !cancelled_indexes.is_empty() {
             requests.retain(|&(index, _)| {
-                let is_abandoned = matches!(slots[index as usize], Slot::Abandoned);
-                is_abandoned.then(|| slots.remove(index as usize)).is_none()
+                let is_abandoned = matches!(slots[index], Slot::Abandoned);
+                is_abandoned.then(|| slots.remove(index)).is_none()
             });
         }
         // A slot whose write has finished meanwhile may have a new request.
-        cancelled_indexes
-            .retain(|&index| matches!(slots.get(index as usize), Some(Slot::Abandoned)));
+        cancelled_indexes.retain(|&index| matches!(slots.get(index), Some(Slot::Abandoned)));
         mem::take(cancelled_indexes)
     }
 
@@ -143,7 +139,7 @@ impl Lane {
             return true;
         }
         mem::swap(&mut state.outcomes, outcomes);
-        let get_waker = |(index, _): &(SlotIndex, _)| match &state.slots[*index as usize] {
+        let get_waker = |(index, _): &(SlotIndex, _)| match &state.slots[*index] {
             Slot::Pending { waker, .. } => waker.clone(),
             _ => None,
         };
@@ -181,7 +177,7 @@ impl Lane {
         let State { slots, outcomes, .. } = &mut *state;
         outcomes.extend(slots.iter().filter_map(|(index, slot)| match slot {
             Slot::Pending { is_read_only, .. } => {
-                Some((index as SlotIndex, Err(create_exit_error(*is_read_only))))
+                Some((index, Err(create_exit_error(*is_read_only))))
             }
             _ => None,
         }));
@@ -194,14 +190,18 @@ fn relay_outcomes(mut state: MutexGuard<'_, State>) {
     let State { slots, outcomes, published_at, .. } = &mut *state;
     let mut wakers = Vec::with_capacity(outcomes.len());
     *published_at = None;
-    for (index, outcome) in outcomes.drain(..) {
-        match mem::replace(&mut slots[index as usize], Slot::Finished(outcome)) {
+    let mut remaining = outcomes.drain(..);
+    while let Some((index, outcome)) = remaining.next() {
+        if let Some((later, _)) = remaining.as_slice().get(PREFETCH_DISTANCE) {
+            slots.prefetch_slot(*later);
+        }
+        match mem::replace(&mut slots[index], Slot::Finished(outcome)) {
             Slot::Pending { waker, .. } => wakers.extend(waker),
-            _ => drop(slots.remove(index as usize)),
+            _ => drop(slots.remove(index)),
         }
     }
+    drop(remaining);
     drop(state);
-    let prefetch_task = |waker: &Waker| prefetch_for_write(waker.data().cast());
     wakers.iter().take(PREFETCH_DISTANCE).for_each(prefetch_task);
     let mut wakers = wakers.into_iter();
     while let Some(waker) = wakers.next() {
@@ -232,7 +232,7 @@ impl<L: Deref<Target = Lane> + Unpin> Future for Ticket<L> {
     #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
         let index = self.index.expect("a finished future is not polled");
-        let poll = poll_slot(&self.lane, index as usize, context.waker());
+        let poll = poll_slot(&self.lane, index, context.waker());
         self.index = self.index.filter(|_| poll.is_pending());
         poll
     }
@@ -242,12 +242,12 @@ impl<L: Deref<Target = Lane>> Drop for Ticket<L> {
     #[inline]
     fn drop(&mut self) {
         if let Some(index) = self.index {
-            abandon_slot(&self.lane, index as usize);
+            abandon_slot(&self.lane, index);
         }
     }
 }
 
-fn poll_slot(lane: &Lane, index: usize, task_waker: &Waker) -> Poll<Outcome> {
+fn poll_slot(lane: &Lane, index: SlotIndex, task_waker: &Waker) -> Poll<Outcome> {
     let mut state = lane.lock_state();
     if !state.outcomes.is_empty() {
         // Without its waker, this task does not wake itself.
@@ -272,14 +272,14 @@ fn poll_slot(lane: &Lane, index: usize, task_waker: &Waker) -> Poll<Outcome> {
 }
 
 #[cold]
-fn abandon_slot(lane: &Lane, index: usize) {
+fn abandon_slot(lane: &Lane, index: SlotIndex) {
     let mut state = lane.lock_state();
     let slot = mem::replace(&mut state.slots[index], Slot::Abandoned);
     if matches!(slot, Slot::Finished(_)) {
         state.slots.remove(index);
     } else if matches!(slot, Slot::Pending { is_read_only: false, .. }) {
         // The worker reads the flag before its next step, and so needs no wake-up.
-        state.cancelled_indexes.push(index as SlotIndex);
+        state.cancelled_indexes.push(index);
         state.has_cancellation.store(true, Ordering::SeqCst);
     }
     // The task of this ticket may be the one that was woken to relay.
@@ -331,7 +331,7 @@ mod tests {
             for (position, ticket) in (1..).zip(tickets) {
                 assert_eq!(ticket.now_or_never(), Some(Ok(Response::Deleted(position))));
             }
-            assert!(lane.lock_state().slots.is_empty());
+            assert!(lane.lock_state().slots.len() == 0);
         }
     }
 

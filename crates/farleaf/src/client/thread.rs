@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{array, io, thread, vec};
 
+use farleaf_fabric::prefetch_ahead;
 use farleaf_tree::{Cause, Completion, Error, Request};
 use futures::channel::oneshot::{self, Sender};
 use slab::Slab;
@@ -323,6 +324,8 @@ impl<'a> Callers<'a> {
         if let Some(outcomes) = self.outcomes.get_mut(source_index) {
             self.outcome_mask |= 1 << source_index;
             outcomes.push((index, result));
+            // The calling thread has read this buffer last.
+            prefetch_ahead(&outcomes[outcomes.len() - 1]);
             return None;
         }
         let mut batches = self.batches.borrow_mut();
