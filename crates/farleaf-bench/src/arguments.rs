@@ -129,6 +129,12 @@ impl RunArguments {
                     && start >= history_length),
             "a workload with hashed keys allows no --keep, --driver valkey or --start below {history_length}"
         );
+        let has_snapshots =
+            matches!(&self.workload.mix, Mix::Ycsb(mix) if mix.snapshot_ratio > 0.0);
+        ensure!(
+            !has_snapshots || self.driver != DriverName::Resp,
+            "snapshot_ratio allows no --driver resp"
+        );
         let retention = match (&self.workload.mix, self.keep) {
             // A shorter retention would take more than 8 range deletes per insert.
             (Mix::Parcel(mix), Some(keep)) if keep * mix.event_rate < mix.depot_count as f64 => {

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use farleaf::{Bytes, Condition, KeyRange, Request, Response, Write, WriteBatch};
 
-use crate::scenario::{EntryId, Extent, Operation, Scenario, WriteId};
+use crate::scenario::{EntryId, Extent, Operation, Scan, Scenario, WriteId};
 use crate::view::{Problem, View, Violation};
 
 /// No entry of a workload with counters has a key with this prefix.
@@ -65,22 +65,31 @@ pub(crate) fn create_request(
             range: scenario.create_range(&Extent { depot, indexes: indexes.clone() }),
             exact_limit: if is_estimate { 0 } else { u64::MAX },
         },
-        Operation::Scan(ref scan) => {
-            let Extent { depot, ref indexes } = scan.extent;
-            let create_key = |index| scenario.create_key(EntryId { depot, index }, false);
-            let range = match last_key.map(|key| Bound::Excluded(Bytes::from_slice(key))) {
-                None => scenario.create_range(&scan.extent),
-                Some(end) if scan.reverse => {
-                    KeyRange { start: Bound::Included(create_key(indexes.start)), end }
-                }
-                Some(start) => KeyRange { start, end: Bound::Excluded(create_key(indexes.end)) },
-            };
-            Request::Scan { range, reverse: scan.reverse, limit: scan.missing_count as usize }
-        }
+        Operation::Scan(Scan { is_snapshot: true, .. }) => Request::CreateSnapshot,
+        Operation::Scan(ref scan) => create_page_request(scenario, scan, last_key),
         Operation::Trim { depot, cutoff } => {
             Request::DeleteRange(scenario.get_depot_range(depot, cutoff))
         }
     }
+}
+
+/// Returns the request for the next page of `scan`, which continues after `last_key` if there is one.
+#[inline]
+pub(crate) fn create_page_request(
+    scenario: &(impl Scenario + ?Sized),
+    scan: &Scan,
+    last_key: Option<&[u8]>,
+) -> Request {
+    let Extent { depot, ref indexes } = scan.extent;
+    let create_key = |index| scenario.create_key(EntryId { depot, index }, false);
+    let range = match last_key.map(|key| Bound::Excluded(Bytes::from_slice(key))) {
+        None => scenario.create_range(&scan.extent),
+        Some(end) if scan.reverse => {
+            KeyRange { start: Bound::Included(create_key(indexes.start)), end }
+        }
+        Some(start) => KeyRange { start, end: Bound::Excluded(create_key(indexes.end)) },
+    };
+    Request::Scan { range, reverse: scan.reverse, limit: scan.missing_count as usize }
 }
 
 /// Returns the value of the counter in the response to an increment.

@@ -98,6 +98,8 @@ pub(crate) struct Scan {
     /// The entries that the current page still lacks. A reply may end early at its size limit.
     pub(crate) missing_count: u32,
     pub(crate) page_count: u32,
+    /// Whether each page creates a snapshot, and reads that.
+    pub(crate) is_snapshot: bool,
 }
 
 impl Scan {
@@ -106,7 +108,14 @@ impl Scan {
     /// Returns a scan of all of `extent`, in pages of any length.
     pub(crate) fn for_extent(extent: Extent, reverse: bool) -> Self {
         let page_limit = Self::UNLIMITED;
-        Self { extent, reverse, page_limit, missing_count: page_limit, page_count: 1 }
+        Self {
+            extent,
+            reverse,
+            page_limit,
+            missing_count: page_limit,
+            page_count: 1,
+            is_snapshot: false,
+        }
     }
 }
 

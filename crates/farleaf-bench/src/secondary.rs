@@ -44,6 +44,7 @@ impl SecondaryKeyScenario {
             count_ratio: 0.0,
             estimate_ratio: 0.0,
             count_length: 0,
+            snapshot_ratio: 0.0,
             distribution: Distribution::Latest,
             value_bytes: key.value_bytes,
             scan_limit: 1,

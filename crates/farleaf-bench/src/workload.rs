@@ -53,6 +53,7 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "hot-counter",
     "idempotent-increments",
     "paired-updates",
+    "snapshot-scans",
     "ycsb-a",
     "ycsb-b",
     "ycsb-c",

@@ -155,6 +155,21 @@ impl YcsbScenario {
         starts
     }
 
+    fn draw_scan(&mut self, entry: EntryId, is_snapshot: bool) -> Operation {
+        let page_limit = self.random.random_range(1..=self.mix.scan_limit);
+        Operation::Scan(Scan {
+            extent: Extent {
+                depot: self.placement.depot,
+                indexes: entry.index..self.permutation.get_slot_count(),
+            },
+            reverse: false,
+            page_limit,
+            missing_count: page_limit,
+            page_count: 1,
+            is_snapshot,
+        })
+    }
+
     fn draw_count(&mut self, is_estimate: bool) -> Operation {
         let bucket_count = self.bucket_starts.len() as u64 - 1;
         let length = (self.mix.count_length.min(self.loaded_count) * bucket_count)
@@ -206,6 +221,7 @@ impl YcsbScenario {
             + mix.once_ratio
             + mix.count_ratio
             + mix.estimate_ratio
+            + mix.snapshot_ratio
     }
 
     fn draw_arrival(&mut self) {
@@ -237,17 +253,9 @@ impl YcsbScenario {
         } else if is_chosen(mix.update_ratio) {
             Operation::Overwrite { entry, version }
         } else if is_chosen(mix.scan_ratio) {
-            let page_limit = self.random.random_range(1..=self.mix.scan_limit);
-            Operation::Scan(Scan {
-                extent: Extent {
-                    depot: self.placement.depot,
-                    indexes: entry.index..self.permutation.get_slot_count(),
-                },
-                reverse: false,
-                page_limit,
-                missing_count: page_limit,
-                page_count: 1,
-            })
+            self.draw_scan(entry, false)
+        } else if is_chosen(mix.snapshot_ratio) {
+            self.draw_scan(entry, true)
         } else if is_chosen(mix.batch_ratio) {
             let indexes = [entry.index, self.draw_entry().index];
             Operation::Batch { depot: entry.depot, indexes, version }

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use farleaf::{Completion, Error, Request, Response};
+use farleaf::{Completion, Error, Request, Response, SnapshotHandle};
 use farleaf_fabric::prefetch;
 use rustc_hash::FxHashSet;
 use rustix::time::{ClockId, clock_gettime};
@@ -19,7 +19,7 @@ use crate::counters::subtract_counters;
 use crate::driver::{Driver, SERVED_COUNTER};
 use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Record, SecondRecord};
-use crate::request::{check_response, create_request, find_sum};
+use crate::request::{check_response, create_page_request, create_request, find_sum};
 use crate::scenario::{EntryId, Kind, Operation, Scan, WriteId};
 use crate::trace::{Sample, TraceRecord};
 use crate::unfinished::StopPoint;
@@ -377,6 +377,16 @@ impl<'a> StepRunner<'a> {
         self.generator.driver.submit(tag as u64, request);
     }
 
+    /// Sends the second request of the scan with `tag`, whose first has created `snapshot`.
+    #[cold]
+    fn read_snapshot(&mut self, tag: usize, snapshot: &SnapshotHandle) {
+        let Operation::Scan(scan) = &self.pending[tag].operation else {
+            unreachable!("only a scan creates a snapshot")
+        };
+        let page = Box::new(create_page_request(&*self.generator.scenario, scan, None));
+        self.generator.driver.submit(tag as u64, Request::AtSnapshot(snapshot.clone(), page));
+    }
+
     /// Handles all completions in groups. The data of one group is prefetched while the group before
     /// it is handled.
     fn handle_completions(&mut self) -> Result<()> {
@@ -411,6 +421,10 @@ impl<'a> StepRunner<'a> {
     fn handle_completion(&mut self, completion: &Completion, permitted_before: f64) -> Result<()> {
         let tag = completion.tag as usize;
         let response = match &completion.result {
+            Ok(Response::Snapshot(snapshot)) => {
+                self.read_snapshot(tag, snapshot);
+                return Ok(());
+            }
             Ok(response) => response,
             Err(error) => return self.handle_failure(tag, error),
         };

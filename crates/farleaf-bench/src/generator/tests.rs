@@ -97,7 +97,9 @@ fn correct_index_passes_and_ends_in_the_loaded_state() {
         &["late_ratio = 1", "late_delay_s = [-inf, inf]", "jitter_s = inf", "depot_skew = 2000"],
         &["timestamp_resolution_us = 700", "burst_factor = 5", "burst_period_s = 0.05"],
     ];
-    let built_in = BUILT_IN.iter().map(|(name, _)| (*name, &[][..]));
+    // The mock has no snapshots, so the simulator runs that workload.
+    let names = BUILT_IN.iter().map(|(name, _)| *name).filter(|name| *name != "snapshot-scans");
+    let built_in = names.map(|name| (name, &[][..]));
     for (name, changes) in built_in.chain(extreme.iter().map(|changes| ("churn", *changes))) {
         let (plan, context) = (create_plan(name, changes), format!("{name} with {changes:?}"));
         let outcome = run_benchmark(&plan, None);

@@ -169,6 +169,7 @@ impl ReadSource {
             page_limit: mix.scan_limit as u32,
             missing_count: mix.scan_limit as u32,
             page_count: self.random.random_range(mix.scan_page_count[0]..=mix.scan_page_count[1]),
+            is_snapshot: false,
         })
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct YcsbMix {
     pub(crate) estimate_ratio: f64,
     #[serde(default)]
     pub(crate) count_length: u64,
+    #[serde(default)]
+    pub(crate) snapshot_ratio: f64,
     pub(crate) distribution: Distribution,
     pub(crate) value_bytes: usize,
     pub(crate) scan_limit: u32,
@@ -67,6 +69,7 @@ impl YcsbMix {
             ("once_ratio", mix.once_ratio),
             ("count_ratio", mix.count_ratio),
             ("estimate_ratio", mix.estimate_ratio),
+            ("snapshot_ratio", mix.snapshot_ratio),
         ])?;
         ensure!(
             mix.increment_ratio + mix.once_ratio == 0.0 || mix.counter_count > 0,

@@ -5,7 +5,10 @@ use std::time::Duration;
 use farleaf_fabric::control::{MAX_SNAPSHOTS, SNAPSHOT_TIMEOUT};
 use farleaf_membership::add_server;
 use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, Crash, DiskOptions, HostId, Load, ServerId};
+use farleaf_sim::{
+    BenchmarkOptions, Cluster, ClusterOptions, Crash, DiskOptions, HostId, Load, NetworkProfile,
+    ServerId, run_benchmark,
+};
 use farleaf_tree::{Cause, Entries, Error, Request, Response, SnapshotEnd};
 
 use crate::support::*;
@@ -169,4 +172,17 @@ fn a_snapshot_refuses_writes_and_the_number_of_snapshots_is_limited() {
     );
     cluster.network.wake_host(owner);
     cluster.create_snapshot(other);
+}
+
+#[test]
+fn the_benchmark_checks_the_scans_of_snapshots_that_all_workers_create() {
+    let mut options = BenchmarkOptions::new("snapshot-scans", NetworkProfile::Fast);
+    (options.fleet.worker_count, options.fleet.entry_count) = (8, 100_000);
+    let workload = include_str!("../../../../workloads/snapshot-scans.toml");
+    options.fleet.overrides =
+        vec![workload.replace("0.49999", "0.499").replace("0.00001", "0.001")];
+    (options.server_count, options.rate) = (4, 50_000.0);
+    (options.warmup, options.duration) = (Duration::ZERO, Duration::from_secs(1));
+    let step = run_benchmark(&options).unwrap().step;
+    assert!(step.summary.failed_count == 0 && step.summary.operations["scan"].count > 20, "{step}");
 }
