@@ -50,3 +50,9 @@ A waiter also reads its key again after an eighth of its wait so far. With expon
 The real figures are single runs of 3 s on a busy machine. The last two columns are of a build with debug assertions, in which one client alone is a third slower.
 
 Nearly all pairs of these batches conflict, so the rate of one client is the ceiling. The queue of each key is in order of age only within one worker, and a batch may wait for many keys in turn. The slowest of the last row took 1.4 s, and the mean 0.25 s.
+
+## Aborts without a deadlock
+
+With 16 clients on 8 workers, about one batch in 100 still waited over 1 s with its lower keys held, and the batch behind it took that for a slow owner and aborted it. Reading a
+blocked key more often did not change that, since newer batches pass a waiting one on the keys that it has not reached. A batch now aborts that of a live lease only after half of its own timeout.
+A single write still does so after 1 s.

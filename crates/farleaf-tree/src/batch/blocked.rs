@@ -16,7 +16,7 @@ use crate::key::copy_bytes;
 use crate::pending::RequestId;
 use crate::request::{BatchId, BatchStep, Bytes, Cause, Condition, Error, Response, Write};
 
-/// A write waits this long for the batch of a live lease, which leaves it as long again within the 2 s of a takeover.
+/// A single write waits this long for the batch of a live lease, which leaves it as long again within the 2 s of a takeover.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A key is read again after at most this share of the wait so far, which bounds the time that it stays unused.
 const POLL_DIVISOR: u32 = 8;
@@ -166,7 +166,7 @@ impl BlockedWrites {
         let now = self.fabric.get_time();
         wait.take_if(|(id, _)| *id != batch.id);
         let wait_time = now - wait.get_or_insert((batch.id, now)).1;
-        if self.should_abort(&batch, wait_time).await {
+        if self.should_abort(key, &batch, wait_time).await {
             self.settler.decide_batch(&batch.anchor, batch.id).await?;
             self.settler.settle_key(key).await.map(|batch| batch.is_none())
         } else {
@@ -175,15 +175,25 @@ impl BlockedWrites {
         }
     }
 
-    async fn should_abort(&self, batch: &UndecidedBatch, wait_time: Duration) -> bool {
+    async fn should_abort(&self, key: &[u8], batch: &UndecidedBatch, wait_time: Duration) -> bool {
         if !self.session.directory.check_live(batch.id.lease).await {
             self.fabric.count_event("batch_of_ended_lease_aborted");
-        } else if wait_time >= ABORT_TIMEOUT {
+        } else if wait_time >= self.get_abort_timeout(key) {
             self.fabric.count_event("overdue_batch_aborted");
         } else {
             return false;
         }
         true
+    }
+
+    /// Returns how long the waiters for `key` wait for the batch of a live lease. Overlapping batches queue behind each
+    /// other with their lower keys held, so among them a long wait is no sign of a slow owner.
+    fn get_abort_timeout(&self, key: &[u8]) -> Duration {
+        let is_batch = |waiter: &Waiter| waiter.sender.is_some();
+        match self.with_queue(key, |queue| !queue.is_empty() && queue.iter().all(is_batch)) {
+            true => ABORT_TIMEOUT.max(self.worker.options.timeout / 2),
+            false => ABORT_TIMEOUT,
+        }
     }
 
     /// Starts the single writes to `key` again, and then the oldest batch, which would block all others.
