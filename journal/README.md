@@ -60,6 +60,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Holding the queueing delay in an overload](overload-control.md)
 - [Overload: slices of reads and commits](overload.md)
 - [A pace for each link, and a holder that skips it](pace.md)
+- [What limits the parcel mix on one machine](parcel-mix-limit.md)
 - [New nodes avoid delayed servers](placement-by-delay.md)
 - [A real power loss](power-loss.md)
 - [Progress: waits without an end, and waits without a reason](progress.md)
