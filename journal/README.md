@@ -93,6 +93,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The processor time of a split](split-cost.md)
 - [A verdict after a stopped run](stopped-runs.md)
 - [Checking a live tree](structure-check.md)
+- [The takeover of a fast tail, and the size of one split](tail-takeover.md)
 - [The TCP driver](tcp-driver.md)
 - [TLS for both kinds of connections](tls.md)
 - [Unresolved commits, and the export of a recovery](unresolved-commits.md)

@@ -53,6 +53,9 @@ The simulated runs are `farleaf-sim --workload parcel-mix --rate 7M --entries 2M
 | Use an answer as soon as its own bytes are durable | Not built. Under load nearly every poll has an answer that is not, and would wait as it does now. |
 | Write the primary before the backup is durable | Not built. A reader could see a write that a power loss and the loss of one disk then erase. |
 
-## What is left
+## With overlapping commits, the disk is the limit
 
-The new nodes of a split could be written during the previous commit of its tail. That step took 4.5 ms at syncs of 1 ms, and a hot tail splits in most commits.
+Since the [commits of a tail overlap](overlapping-commits.md), 20 pinned compute servers complete 6M ops/s at an insert p99 of 9.1 ms with the logs on tmpfs, and 8.5 ms without a log. So neither the protocol nor the cores limit that rate.
+
+On the virtual disk the same rate had a p99 of 28 ms for 2 s. For 15 s on 100 million entries, on another host, it had 630 ms. That disk wrote 345 MB/s in 11,800 requests per second, and 500 to 1,000 syncs per second took over 6 ms,
+most of them during a checkpoint. With at least 1 ms between two blocks the figures were 400 ms, 355 MB/s and 11,400 requests.

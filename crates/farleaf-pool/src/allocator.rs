@@ -129,7 +129,8 @@ impl Allocator {
         allocator
     }
 
-    /// Returns `count` spare nodes. After a failure, see [`Allocator::expects_returned_nodes`].
+    /// Returns `count` spare nodes. After a failure, see [`Allocator::expects_returned_nodes`]. With
+    /// [`Priority::Growth`] the future may be dropped.
     pub async fn allocate(
         self: &Rc<Self>,
         count: usize,
@@ -166,12 +167,13 @@ impl Allocator {
 
     /// Moves `count` nodes of the stock to `nodes`, or none if a search finds too few.
     async fn take_stock(self: &Rc<Self>, count: usize, nodes: &mut Vec<SpareNode>) {
-        self.shortage.set(self.shortage.get() + count);
+        self.shortage.update(|shortage| shortage + count);
+        let shortage = scopeguard::guard((), |()| self.shortage.update(|it| it - count));
         while self.stock.borrow().len() < count && (self.is_refilling.get() || !self.is_full()) {
             self.start_refill();
             self.changed.wait().await;
         }
-        self.shortage.set(self.shortage.get() - count);
+        drop(shortage);
         if self.stock.borrow().len() >= count {
             nodes.extend(self.stock.borrow_mut().drain(..count));
             self.scarcity.failed_at.take();

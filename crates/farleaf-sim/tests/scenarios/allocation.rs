@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_pool::layout::NodeId;
 use farleaf_pool::{Allocator, Priority};
-use farleaf_sim::requests::{ALL_KEYS, create_put};
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load, RequiredEvent};
 use farleaf_tree::{Condition, Request, Write};
 
@@ -55,6 +55,19 @@ fn create_stalled_commit(seed: u64) -> (Cluster, HostId, Vec<HostId>) {
     // The tail may have been handed off to a sender.
     senders.retain(|&worker| Some(count_served(&cluster, worker)) == served_counts.next());
     (cluster, holder, senders)
+}
+
+#[test]
+fn a_stalled_commit_that_nobody_waits_for_frees_its_leaf() {
+    let has_kept_tail = |(_, _, senders): &(_, _, Vec<_>)| senders.len() == 3;
+    let (mut cluster, holder, senders) =
+        (0..20).map(create_stalled_commit).find(has_kept_tail).unwrap();
+    senders.iter().for_each(|&sender| cluster.kill_host(sender, Crash::Immediate));
+    let tag = cluster.submit(holder, create_delete(&[0xff; 20]));
+    cluster.run_for(LOCK_RECOVERY_TIME);
+    assert!(!cluster.is_pending(tag) && cluster.wait_for_completion(tag).result.is_ok());
+    unlock_tables(&cluster);
+    cluster.finish();
 }
 
 #[test]

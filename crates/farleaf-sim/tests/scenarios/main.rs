@@ -17,6 +17,7 @@ mod durability;
 mod empty_leaves;
 mod enumeration;
 mod failover;
+mod fast_tails;
 mod fencing;
 mod forecasts;
 mod handoffs;

@@ -222,7 +222,7 @@ impl Responder {
     }
 
     /// Has `sender` echo a tick that is later than `stamp`, unless it has been asked to.
-    pub(super) fn request_echo(&self, sender: &Sender, stamp: u64) {
+    pub(crate) fn request_echo(&self, sender: &Sender, stamp: u64) {
         if sender.requested_tick.get() <= stamp {
             self.send_answer(sender, |stream| self.encode_tick(sender, stream, true));
             sender.requested_tick.set(sender.last_tick.get());

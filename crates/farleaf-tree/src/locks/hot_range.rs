@@ -8,10 +8,11 @@ use farleaf_pool::layout::Pointer;
 
 use super::guard::Outline;
 use super::sender_lag::SenderLag;
-use super::{Guard, LockedNode};
+use super::{Guard, LockedNode, NodeLockState};
 use crate::entries::Edit;
 use crate::format::run_meter::RunMeter;
-use crate::key::{OPEN_RANGE_POSITION, copy_bytes, interpolate};
+use crate::key::{OPEN_RANGE_POSITION, Probe, copy_bytes, interpolate};
+use crate::request::Bytes;
 
 /// A contended leaf, and the leaves that were split off it.
 pub(crate) struct HotRange {
@@ -28,6 +29,8 @@ pub(crate) struct HotRange {
     pub(crate) lag: RefCell<SenderLag>,
     /// The entries of a leaf in the forecast of the tail, if that has one.
     pub(crate) forecast_entry_count: Cell<Option<usize>>,
+    /// The fence of the last planned leaf that the next split of the tail should reach.
+    pub(crate) split_limit: RefCell<Option<Bytes>>,
 }
 
 impl HotRange {
@@ -40,7 +43,28 @@ impl HotRange {
             meter: RefCell::default(),
             lag: RefCell::default(),
             forecast_entry_count: Cell::default(),
+            split_limit: RefCell::default(),
         })
+    }
+
+    pub(crate) fn forget_plan(&self) {
+        (_, _) = (self.forecast_entry_count.take(), self.split_limit.take());
+    }
+
+    /// Returns how many of the ascending `items` one commit of the leaf of `state` may take. A writer that is far ahead of
+    /// the others thus needs several splits of a bounded size. It takes all if the whole run has skipped that span.
+    #[inline]
+    pub(crate) fn count_reachable<T>(
+        state: &NodeLockState,
+        items: &[T],
+        get_probe: fn(&T) -> Probe<'_>,
+    ) -> usize {
+        let range = state.hot_range.borrow();
+        let count = range.as_ref().filter(|range| range.tail == state.pointer).and_then(|range| {
+            let limit = range.split_limit.borrow();
+            limit.as_ref().map(|limit| items.partition_point(|it| get_probe(it).is_before(limit)))
+        });
+        count.filter(|&count| count > 0).unwrap_or(items.len())
     }
 
     /// Counts the `insert_count` inserts among `edits`, which are about to be applied to the leaf of `guard`, and

@@ -10,6 +10,7 @@ use farleaf_fabric::{SeededBug, Ticket};
 use farleaf_pool::{NoWritableNode, Priority};
 
 use super::Structure;
+use super::node_demand::NodeDemand;
 use super::overflow::OverflowChanges;
 use super::publication::{EncodedCommit, NewNodes, PostedCommit, wait_for_write};
 use super::split::{NewNode, Split};
@@ -30,7 +31,7 @@ pub(crate) struct Change<'a> {
     pub(crate) overflow: OverflowChanges,
     /// A write that must have been executed before the change is visible.
     pub(crate) prerequisite: Option<Ticket>,
-    /// Evaluated after the last wait that precedes the writes.
+    /// Evaluated during the wait for nodes, and after the last wait that precedes the writes.
     pub(crate) should_cancel: &'a dyn Fn() -> bool,
 }
 
@@ -164,7 +165,8 @@ impl Structure {
             }
             let priority = if change.has_overwrite { Priority::Growth } else { change.priority };
             let started_at = self.fabric.get_time();
-            split = Some(self.splitter.prepare_split(guard, change.hint, priority).await?);
+            let demand = NodeDemand { priority, should_cancel: change.should_cancel };
+            split = Some(self.splitter.prepare_split(guard, change.hint, demand).await);
             if guard.node.level == 0 {
                 let wait_us = (self.fabric.get_time() - started_at).as_micros() as u64;
                 self.update_statistics(|statistics| statistics.split_wait_us += wait_us);
@@ -172,10 +174,13 @@ impl Structure {
         }
         if (change.should_cancel)() {
             self.fabric.count_event("commit_cancelled");
-            split.into_iter().for_each(|split| self.splitter.discard_nodes(split.new_nodes));
+            split
+                .into_iter()
+                .flatten()
+                .for_each(|split| self.splitter.discard_nodes(split.new_nodes));
             return Ok(None);
         }
-        let Some(Split { node, layout, new_nodes, forecast }) = split else {
+        let Some(Split { node, layout, new_nodes, forecast }) = split.transpose()? else {
             return Ok(Some(NodePlan { layout, ..NodePlan::default() }));
         };
         guard.node = node;

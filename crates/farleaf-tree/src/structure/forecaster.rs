@@ -14,7 +14,9 @@ use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::NodeState;
 use farleaf_pool::{Allocator, PendingNode, SpareNode};
 
+use super::node_demand::NodeDemand;
 use super::tail_plan::TailPlan;
+use crate::admission::Tuning;
 use crate::context::{Context, deref_to_context};
 use crate::format::forecast::Forecast;
 use crate::format::node::Node;
@@ -80,6 +82,8 @@ pub(super) struct Forecaster {
     runs: RefCell<BTreeMap<Pointer, Run>>,
     /// By the member of its primary: a node takes one from its early lock until it has its downlink.
     permits: Vec<Rc<Semaphore>>,
+    /// One split has at most this many planned leaves, and its commit takes the keys of a quarter as many.
+    max_leaf_count: usize,
     claim_finished: Notify,
     is_tidying: Cell<bool>,
 }
@@ -87,17 +91,21 @@ pub(super) struct Forecaster {
 deref_to_context!(Forecaster);
 
 impl Forecaster {
-    pub(super) fn new(
-        context: Rc<Context>,
-        allocator: Rc<Allocator>,
-        max_lock_count: usize,
-    ) -> Rc<Self> {
+    pub(super) fn new(context: Rc<Context>, allocator: Rc<Allocator>, tuning: &Tuning) -> Rc<Self> {
         let permits = (0..context.session.get_member_count())
-            .map(|_| Semaphore::new(max_lock_count))
+            .map(|_| Semaphore::new(tuning.forecast_lock_count))
             .collect();
         let (runs, claim_finished, is_tidying) = Default::default();
-        let forecaster =
-            Rc::new(Self { context, allocator, runs, permits, claim_finished, is_tidying });
+        let max_leaf_count = 2 * tuning.commit_node_count;
+        let forecaster = Rc::new(Self {
+            context,
+            allocator,
+            runs,
+            permits,
+            max_leaf_count,
+            claim_finished,
+            is_tidying,
+        });
         let reference = Rc::downgrade(&forecaster);
         let end_plans = move || reference.upgrade().iter().for_each(|it| it.end_all_plans());
         forecaster.allocator.set_extent_callback(end_plans);
@@ -110,9 +118,11 @@ impl Forecaster {
         self: &Rc<Self>,
         range: &Rc<HotRange>,
         tail: &Node,
+        demand: NodeDemand<'_>,
     ) -> Option<PlannedSplit> {
         let fences = self.update_plan(range, tail)?;
-        self.wait_for_extents(range.tail, fences.len()).await;
+        let claims = self.wait_for_extents(range.tail, fences.len());
+        demand.run_until_cancelled(&self.fabric, claims).await?;
         let (mut split, locks) = self.advance_plan(range, tail, &fences)?;
         let (nodes, permits): (Vec<_>, Vec<_>) = locks.into_iter().unzip();
         let spares = Purpose::Allocation.instrument(self.allocator.finish_locks(nodes)).await;
@@ -140,9 +150,12 @@ impl Forecaster {
         }
         let run = runs.entry(range.tail).or_default();
         (run.range, run.split_count) = (Rc::downgrade(range), run.split_count.saturating_add(1));
-        range.forecast_entry_count.set(None);
-        let horizon = range.lag.borrow().find_positions(now).map_or(now, |[last, _]| last);
-        meter.leaves.settle_leaves(horizon, now);
+        range.forget_plan();
+        let writer_positions = range.lag.borrow().find_positions(now);
+        meter.leaves.settle_leaves(writer_positions.map_or(now, |[last, _]| last), now);
+        if let Some(plan) = run.plan.as_mut().filter(|_| writer_positions.is_some()) {
+            plan.confirm_density(meter.leaves.sum_young());
+        }
         match run.plan.as_mut().map(|plan| plan.follow_run(tail, &meter, now)) {
             Some(None) => self.end_plan(run),
             Some(Some(true)) => self.fabric.count_event("forecast_revised"),
@@ -152,7 +165,7 @@ impl Forecaster {
         {
             run.plan = TailPlan::new(tail, &mut meter, max_entries, now);
         }
-        let fences = run.plan.as_ref()?.list_fences(tail);
+        let fences = run.plan.as_ref()?.list_fences(tail, self.max_leaf_count);
         if fences.is_none() {
             self.fabric.count_event("forecast_failed");
             let is_repeated = run.split_count < 2 << MAX_BACKOFF_SHIFT;
@@ -212,6 +225,7 @@ impl Forecaster {
         range
             .forecast_entry_count
             .set(split.forecast.as_ref().map(|_| plan.get_leaf_entry_count()));
+        range.split_limit.replace(plan.estimate_fence(self.max_leaf_count / 4));
         self.claim_extents(range.tail, run, 0);
         self.lock_ahead(run);
         Some((split, locks))
@@ -277,7 +291,7 @@ impl Forecaster {
     /// Frees the unused nodes of the plan of `run`.
     fn end_plan(&self, run: &mut Run) {
         let (Some(plan), locks) = (run.plan.take(), std::mem::take(&mut run.locks)) else { return };
-        run.range.upgrade().inspect(|range| range.forecast_entry_count.set(None));
+        run.range.upgrade().inspect(|range| range.forget_plan());
         for pointer in (locks.len()..).map_while(|offset| plan.get_pointer(offset)) {
             self.allocator.finalize_claim(pointer, NodeState::Free);
         }

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `acquire` | Locking a node by level and key |
 //! | `commit`, `publication` | Encoding a changed node, and writing it to its replicas |
-//! | `split`, `overflow` | The new nodes of a commit |
+//! | `split`, `node_demand`, `overflow` | The new nodes of a commit |
 //! | `refusal` | The wait of a request for the nodes that other workers have claimed |
 //! | `forecaster`, `tail_plan` | The cuts and the nodes of the next leaves of a tail |
 //! | `downlink` | Naming new nodes in their parent |
@@ -20,6 +20,7 @@ mod downlink;
 mod forecaster;
 mod hints;
 mod merge;
+mod node_demand;
 mod overflow;
 mod publication;
 mod refusal;

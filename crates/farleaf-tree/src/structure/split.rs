@@ -6,6 +6,7 @@ use farleaf_fabric::{Permit, SeededBug, Semaphore};
 use farleaf_pool::{Allocator, NoWritableNode, Priority, SpareNode};
 
 use super::forecaster::{Forecaster, PlannedNode, PlannedSplit};
+use super::node_demand::NodeDemand;
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
 use crate::entries::{Entries, StoredValue};
@@ -51,11 +52,7 @@ impl Splitter {
         allocator: Rc<Allocator>,
         admission: &Admission,
     ) -> Self {
-        let forecaster = Forecaster::new(
-            context.clone(),
-            allocator.clone(),
-            admission.tuning.forecast_lock_count,
-        );
+        let forecaster = Forecaster::new(context.clone(), allocator.clone(), &admission.tuning);
         Self { context, allocator, node_permits: admission.node_permits.clone(), forecaster }
     }
 
@@ -63,15 +60,15 @@ impl Splitter {
         &self,
         guard: &Guard,
         hint: &SplitHint,
-        priority: Priority,
+        demand: NodeDemand<'_>,
     ) -> Result<Split, NoWritableNode> {
         let (mut new_nodes, mut forecast) = (Vec::new(), None);
         let result = match guard.get_state().pointer {
             ROOT => self.grow_root(&guard.node, hint, &mut new_nodes).await,
             _ => {
-                let mut split = self.divide_node(guard, hint).await;
+                let mut split = self.divide_node(guard, hint, demand).await;
                 forecast = split.forecast.take();
-                self.split_off_lower(guard.node.left, split, priority, &mut new_nodes).await
+                self.split_off_lower(guard.node.left, split, demand, &mut new_nodes).await
             }
         };
         let Ok((node, layout)) = result else {
@@ -87,13 +84,18 @@ impl Splitter {
     }
 
     /// Cuts a tail by its plan, if it has one, and any other node by its entries.
-    async fn divide_node(&self, guard: &Guard, hint: &SplitHint) -> PlannedSplit {
+    async fn divide_node(
+        &self,
+        guard: &Guard,
+        hint: &SplitHint,
+        demand: NodeDemand<'_>,
+    ) -> PlannedSplit {
         let (state, node) = (guard.get_state(), &guard.node);
         let is_tail =
             state.is_tail() && hint.inserted.is_some() && !hint.is_load && node.is_run_end();
         let range = state.hot_range.borrow().clone().filter(|_| is_tail);
         if let Some(range) = range
-            && let Some(split) = self.forecaster.plan_split(&range, node).await
+            && let Some(split) = self.forecaster.plan_split(&range, node, demand).await
         {
             return split;
         }
@@ -114,11 +116,11 @@ impl Splitter {
         &self,
         left: Option<Child>,
         PlannedSplit { parts, nodes, .. }: PlannedSplit,
-        priority: Priority,
+        demand: NodeDemand<'_>,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<(Node, Layout), NoWritableNode> {
         let (mut upper, layout) = parts.upper;
-        upper.left = self.place_parts(parts.lower, nodes, left, priority, new_nodes).await?;
+        upper.left = self.place_parts(parts.lower, nodes, left, demand, new_nodes).await?;
         // The link of a node takes the same space whether or not it is set.
         Ok((upper, layout))
     }
@@ -136,7 +138,8 @@ impl Splitter {
             self.fabric.count_event("root_grown");
             let (first_index, parts) = (new_nodes.len(), split_node(&root, &hint, max_entries));
             let parts = parts.into_iter().map(LowerPart::encode).collect();
-            self.place_parts(parts, Vec::new(), None, Priority::Structure, new_nodes).await?;
+            let demand = NodeDemand { priority: Priority::Structure, should_cancel: &|| false };
+            self.place_parts(parts, Vec::new(), None, demand, new_nodes).await?;
             let mut entries = Entries::default();
             for NewNode { spare, node, image, .. } in &new_nodes[first_index..] {
                 let child = image.create_child(spare.pointer);
@@ -149,29 +152,45 @@ impl Splitter {
         }
     }
 
+    /// Returns `permit_count` permits and `node_count` nodes. The splits of other leaves queue behind those permits.
+    async fn acquire_nodes(
+        &self,
+        permit_count: usize,
+        node_count: usize,
+        demand: NodeDemand<'_>,
+    ) -> Result<(Option<Permit>, Vec<SpareNode>), NoWritableNode> {
+        let acquisition = async {
+            let permits = match permit_count {
+                0 => None,
+                _ => Some(self.node_permits.acquire(permit_count).await),
+            };
+            match node_count {
+                0 => Ok((permits, Vec::new())),
+                _ => Ok((permits, self.allocator.allocate(node_count, demand.priority).await?)),
+            }
+        };
+        demand.run_until_cancelled(&self.fabric, acquisition).await.unwrap_or(Err(NoWritableNode))
+    }
+
     /// Allocates a node for each part that has none in `planned`, and links them. Returns the link to the last one.
     async fn place_parts(
         &self,
         parts: Vec<LowerPart>,
         planned: Vec<PlannedNode>,
         mut left: Option<Child>,
-        priority: Priority,
+        demand: NodeDemand<'_>,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<Option<Child>, NoWritableNode> {
-        let mut permits = None;
-        let permit_count = parts.len() - planned.iter().filter(|it| it.permit.is_some()).count();
-        if permit_count > 0 && parts[0].node.level == 0 {
-            permits = Some(self.node_permits.acquire(permit_count).await);
-        }
-        let missing_count = parts.len() - planned.len();
-        let allocated = match missing_count {
-            0 => Ok(Vec::new()),
-            _ => self.allocator.allocate(missing_count, priority).await,
+        let permit_count = match parts[0].node.level {
+            0 => parts.len() - planned.iter().filter(|it| it.permit.is_some()).count(),
+            _ => 0,
         };
-        let Ok(mut allocated) = allocated.map(Vec::into_iter) else {
+        let acquired = self.acquire_nodes(permit_count, parts.len() - planned.len(), demand).await;
+        let Ok((mut permits, allocated)) = acquired else {
             self.allocator.return_unused(planned.into_iter().map(|it| it.spare));
             return Err(NoWritableNode);
         };
+        let mut allocated = allocated.into_iter();
         if self.fabric.has_bug(SeededBug("reverse-new-nodes")) {
             allocated.as_mut_slice().reverse();
         }

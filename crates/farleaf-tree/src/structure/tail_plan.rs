@@ -32,6 +32,9 @@ const MAX_LEAVES_AHEAD: usize = 4096;
 const MAX_SPAN_ERROR: f64 = 0.025;
 /// The entries of this many leaves replace the density of the first inserts.
 const MIN_COUNTED_LEAVES: f64 = 2.0;
+/// This many young leaves confirm a density if they have this share of their expected entries.
+const MIN_CONFIRMING_LEAVES: f64 = 16.0;
+const MIN_CONFIRMING_FILL: f64 = 0.5;
 /// For keys at random distances, the error must also be this many standard deviations of the estimate.
 const MIN_ERROR_DEVIATIONS: f64 = 3.0;
 /// A full tail whose keys reach less than this share of a leaf has outgrown its plan.
@@ -59,7 +62,7 @@ pub(super) struct TailPlan {
     split_leaf_count: usize,
     /// The low fence that the tail has if nothing but this plan has changed it.
     expected_low: Bytes,
-    /// The density is that of leaves that had all their entries.
+    /// The density is that of leaves that had most of their entries, or that of an earlier holder.
     is_confirmed: bool,
 }
 
@@ -78,6 +81,7 @@ impl TailPlan {
             (0.0..=forecast.get_leaf_count() as f64).contains(&position)
         };
         let inherited = meter.inherited.take().filter(|it| is_current(it));
+        let is_confirmed = inherited.is_some();
         if let Some(forecast) = &inherited {
             meter.assume_spacing(if forecast.has_random_keys {
                 Spacing::Random
@@ -125,7 +129,7 @@ impl TailPlan {
             used_count: 0,
             split_leaf_count: 0,
             expected_low: copy_bytes(&tail.low),
-            is_confirmed: false,
+            is_confirmed,
         })
     }
 
@@ -187,6 +191,13 @@ impl TailPlan {
         Some(true)
     }
 
+    /// Confirms the density if the `young` leaves are full enough, so that one writer may be ahead of the others. On
+    /// servers that stall, a plan would otherwise fail before its leaves have settled.
+    pub(super) fn confirm_density(&mut self, young: Totals) {
+        self.is_confirmed |= young.leaf_count >= MIN_CONFIRMING_LEAVES
+            && young.get_entry_span() * MIN_CONFIRMING_FILL <= self.entry_span;
+    }
+
     /// Returns the index of the extent of the leaf that is `offset` leaves ahead, and its index there.
     fn find_extent(&self, offset: usize) -> Option<(usize, usize)> {
         let mut rest = self.used_count + offset;
@@ -209,8 +220,8 @@ impl TailPlan {
     }
 
     /// Returns the high fences of the leaves to split off `tail`, which has overflowed. Returns `None`
-    /// if its keys do not follow the plan.
-    pub(super) fn list_fences(&self, tail: &Node) -> Option<Vec<Bytes>> {
+    /// if its keys do not follow the plan, or would need more than `max_leaf_count` leaves.
+    pub(super) fn list_fences(&self, tail: &Node, max_leaf_count: usize) -> Option<Vec<Bytes>> {
         let (entries, mut low) = (&tail.entries, self.next_low);
         let newest_key = entries.get_last_key().filter(|key| key.starts_with(&self.prefix))?;
         let top = get_coordinate(newest_key, self.prefix.len());
@@ -220,6 +231,7 @@ impl TailPlan {
             + lead_count.max(
                 (entries.len() as f64 / self.leaf_entry_count as f64 / MIN_SPLIT_FILL) as usize,
             );
+        let max_count = max_count.min(max_leaf_count);
         let (mut fences, mut remaining_count, mut is_empty) = (Vec::new(), entries.len(), false);
         loop {
             let span = self.get_span(fences.len());
@@ -281,6 +293,12 @@ impl TailPlan {
             self.used_count -=
                 self.extents.pop_front().map_or(0, |first| usize::from(first.leaf_count));
         }
+    }
+
+    /// Returns about the high fence of the next `leaf_count` leaves.
+    pub(super) fn estimate_fence(&self, leaf_count: usize) -> Option<Bytes> {
+        let width = self.get_span(0).checked_mul(leaf_count as u64)?;
+        Some(create_fence(&self.prefix, self.next_low.checked_add(width)?))
     }
 
     pub(super) fn has_begun(&self) -> bool {

@@ -261,8 +261,10 @@ impl Combiner {
             *failed_attempt = None;
             self.queues.sort_applicable(guard, operations);
             let layers = (&*self.committer.responder, &*self.structure.locks.order);
-            let mut later = watermark.take_later_operations(layers, state, operations);
-            let admitted_count = self.count_admitted(operations);
+            let mut later = watermark.take_later_operations(layers, guard, operations);
+            let reachable_count =
+                HotRange::count_reachable(state, operations, Operation::get_probe);
+            let admitted_count = self.count_admitted(&operations[..reachable_count]);
             let cycle = (admitted_count == operations.len()).then(|| self.cycle_count.get());
             let may_overlap = cycle.is_none() || later.is_empty() || !watermark.is_active();
             if cycle.is_none() {

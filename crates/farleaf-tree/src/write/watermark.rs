@@ -7,6 +7,9 @@
 //!
 //! Senders without a backlog are up to one pace apart, since each sends at its own time. The writes above the last one
 //! of any sender then miss one commit. They are the youngest, so the longest latency stays (journal/holder-cost.md).
+//!
+//! A new holder can apply no delegated write before it has an echo from its sender. The first senders to echo would take
+//! the tail past all the others, so it commits no write until nearly all have echoed (journal/tail-takeover.md).
 
 use std::time::Duration;
 
@@ -14,7 +17,7 @@ use farleaf_fabric::{SeededBug, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::delegation::Responder;
-use crate::locks::{HotRange, NodeLockState};
+use crate::locks::{Guard, HotRange, NodeLockState};
 use crate::operation::Operation;
 use crate::write_order::WriteOrder;
 
@@ -41,20 +44,31 @@ pub(super) struct Watermark {
     local_room: Option<usize>,
     /// The operations with earlier stamps have been postponed by one commit already.
     postponed_tick: u64,
+    /// The stamp at which a new holder has first asked for echoes.
+    echo_stamp: Option<u64>,
 }
 
 impl Watermark {
-    /// Removes and returns those of `operations` that must wait. They are the sorted queue of `state`.
+    /// Removes and returns those of `operations` that must wait. They are the sorted queue of `guard`.
     #[inline]
     pub(super) fn take_later_operations(
         &mut self,
         (responder, order): (&Responder, &WriteOrder),
-        state: &NodeLockState,
+        guard: &Guard,
         operations: &mut Vec<Operation>,
     ) -> Vec<Operation> {
+        let state = guard.get_state();
+        // The first insert of a holder takes the forecast of its predecessor out of the image.
+        let is_inherited = guard.get_image().forecast.is_some();
+        if is_inherited && self.request_echoes((responder, order), state, operations) {
+            return operations.extract_if(.., |it| it.is_write()).collect();
+        }
         let range = state.hot_range.borrow();
         let Some(range) = range.as_ref().filter(|range| {
-            range.tail == state.pointer && needs_watermark(responder, range, operations)
+            range.tail == state.pointer
+                && (is_inherited || is_fast_run(range, operations))
+                && responder.has_any_backlog()
+                && !responder.fabric.has_bug(SeededBug("skip-watermark"))
         }) else {
             *self = Self { postponed_tick: self.postponed_tick, ..Self::default() };
             return self.take_newest_operations(order, state, operations);
@@ -71,6 +85,31 @@ impl Watermark {
             .map(|operations| operations.iter().filter(|it| !it.is_remote()).count());
         self.local_room = Some((MIN_LOCAL_COUNT + earlier_count).saturating_sub(later_count));
         later
+    }
+
+    /// Asks the senders of `operations` for the echoes that the new holder of `state` needs. Returns whether too many
+    /// of those are missing.
+    #[cold]
+    fn request_echoes(
+        &mut self,
+        (responder, order): (&Responder, &WriteOrder),
+        state: &NodeLockState,
+        operations: &[Operation],
+    ) -> bool {
+        let (mut slots, mut missing_count) = (FxHashSet::default(), 0);
+        let writes = operations.iter().filter(|it| it.is_write() && it.get_slow_delay().is_none());
+        for sender in writes.filter_map(|it| Some(&it.get_remote()?.sender)) {
+            if slots.insert(sender.slot) && !state.history.get().precedes_echo(sender.echo.get()) {
+                responder.request_echo(sender, *self.echo_stamp.get_or_insert(order.get_stamp()));
+                missing_count += 1;
+            }
+        }
+        if !slots.is_empty() {
+            state.hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(state.pointer));
+        }
+        missing_count > slots.len() / OUTLIER_DIVISOR
+            && !responder.session.is_overdue(state.locked_at.get())
+            && !responder.fabric.has_bug(SeededBug("commit-before-echoes"))
     }
 
     /// As [`Watermark::take_later_operations`] without a backlog: it removes the writes that are above the last one of
@@ -169,11 +208,7 @@ impl Watermark {
 
 /// Returns whether the tail of `range`, whose queue is `operations`, ends a run that could pass a backlog.
 #[inline]
-fn needs_watermark(responder: &Responder, range: &HotRange, operations: &[Operation]) -> bool {
-    let is_fast =
-        range.forecast_entry_count.get().is_some() || operations.len() >= MIN_QUEUE_LENGTH;
-    is_fast
+fn is_fast_run(range: &HotRange, operations: &[Operation]) -> bool {
+    (range.forecast_entry_count.get().is_some() || operations.len() >= MIN_QUEUE_LENGTH)
         && range.meter.borrow().last_insert_at != Timestamp::default()
-        && responder.has_any_backlog()
-        && !responder.fabric.has_bug(SeededBug("skip-watermark"))
 }
