@@ -16,6 +16,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [200 compute machines without lockstep](cluster-flow-control.md)
 - [200 compute machines with a window for each holder](cluster-holder-windows.md)
 - [The latency of 200 compute machines](cluster-latency.md)
+- [The slowest writes to cold leaves](cold-write-tails.md)
 - [A write to a cold leaf changes one block](cold-writes.md)
 - [Congestion control for full links](congestion.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)

@@ -92,7 +92,10 @@ impl RunningSession {
             (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
         self.layers.start_withheld_writes(|| can_start(Lane::Write));
-        self.layers.start_deferred_requests(can_start, |group| self.layers.start_requests(group));
+        self.layers.start_deferred_requests(
+            |lane, member| can_start(lane) && self.layers.has_room(lane, member),
+            |group| self.layers.start_requests(group),
+        );
         loop {
             let oldest_start = waiting.get_oldest_read().and_then(|id| pending.get_start_time(id));
             let is_next = |it: &DetachedLookup| oldest_start.is_none_or(|at| it.started_at <= at);

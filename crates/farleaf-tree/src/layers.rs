@@ -35,7 +35,7 @@ use crate::format::node::ROOT;
 use crate::load_report::report_load_periodically;
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
-use crate::pending::RequestId;
+use crate::pending::{Lane, RequestId};
 use crate::range_map::PREFETCH_GROUP;
 use crate::read::Reader;
 use crate::request::{Error, Request};
@@ -185,6 +185,12 @@ impl Layers {
         self.inbox.flush();
         self.outbox.flush(context);
         self.reader.flush_reads();
+    }
+
+    /// Returns whether a further request of `lane` may wait for `member`, if its read window has room.
+    #[inline]
+    pub(crate) fn has_room(&self, lane: Lane, member: usize) -> bool {
+        lane == Lane::Read || self.writer.has_room(member)
     }
 
     /// Starts the writes that have waited for their holders, for as long as `can_start` holds.

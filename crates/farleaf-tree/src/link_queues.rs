@@ -33,6 +33,12 @@ impl LinkQueues {
         self.lengths[lane as usize].get()
     }
 
+    /// Returns whether a group of the requests that have waited for `member` is starting.
+    #[inline]
+    pub(crate) fn is_starting(&self, member: usize) -> bool {
+        self.starting_member.get() == Some(member)
+    }
+
     pub(crate) fn retain_requests(&self, is_kept: impl Fn(RequestId) -> bool) {
         self.queues.iter().for_each(|queue| queue.borrow_mut().retain_requests(&is_kept));
         for lane in [Lane::Read, Lane::Write] {
@@ -72,7 +78,7 @@ impl Context {
     #[inline]
     pub(crate) fn has_link_room(&self, member: usize) -> bool {
         self.session.get_member_link(member).get_free_read_bytes() > 0
-            || self.link_queues.starting_member.get() == Some(member)
+            || self.link_queues.is_starting(member)
     }
 
     /// Has the running request `id`, which has posted nothing, wait for room on the link to `member`.
@@ -101,10 +107,11 @@ impl Context {
     }
 
     /// Passes groups of the deferred requests whose links have room to `start_requests`, oldest first.
+    /// `can_start` takes their lane and the member of their link.
     #[inline]
     pub(crate) fn start_deferred_requests(
         &self,
-        can_start: impl Fn(Lane) -> bool,
+        can_start: impl Fn(Lane, usize) -> bool,
         start_requests: impl Fn(&[RequestId]),
     ) {
         let queues = &self.link_queues;
@@ -114,7 +121,8 @@ impl Context {
         for member in 0..queues.queues.len() {
             let link = self.session.get_member_link(member);
             queues.starting_member.set(Some(member));
-            while let Some(group) = queues.pop_group(member, link.get_free_read_bytes(), &can_start)
+            let can_start = |lane| can_start(lane, member);
+            while let Some(group) = queues.pop_group(member, link.get_free_read_bytes(), can_start)
             {
                 start_requests(&group);
             }

@@ -26,16 +26,17 @@ fn create_cluster(seeded_bug: Option<SeededBug>) -> (Cluster, Vec<HostId>) {
     (cluster, workers)
 }
 
-/// Submits two of `requests` per round trip to random workers, and returns their p99 latency in round trips.
+/// Submits `rate` of `requests` per round trip to random workers, and returns their p99 latency in round trips.
 fn measure_p99(
     cluster: &mut Cluster,
     workers: &[HostId],
     requests: impl Iterator<Item = Request>,
+    rate: usize,
 ) -> u32 {
     let (mut requests, mut random) = (requests.peekable(), Rng::with_seed(1));
     let (mut start_steps, mut latencies, mut step) = (BTreeMap::new(), Vec::new(), 0);
     while requests.peek().is_some() || !start_steps.is_empty() {
-        for request in requests.by_ref().take(2) {
+        for request in requests.by_ref().take(rate) {
             start_steps
                 .insert(cluster.submit(workers[random.usize(..workers.len())], request), step);
         }
@@ -56,7 +57,7 @@ fn ascending_deletes_do_not_contend_for_each_leaf() {
         [None, Some(SeededBug("skip-lookahead"))].map(|seeded_bug| {
             let (mut cluster, workers) = create_cluster(seeded_bug);
             let deletes = (0..ENTRY_COUNT - 500).map(|index| create_delete(&create_key(index)));
-            let p99 = measure_p99(&mut cluster, &workers, deletes);
+            let p99 = measure_p99(&mut cluster, &workers, deletes, 2);
             if seeded_bug.is_none() {
                 RequiredEvent::new("leaf_locked_ahead").observe_network(&cluster.network);
             }
@@ -73,11 +74,26 @@ fn ascending_deletes_do_not_contend_for_each_leaf() {
 }
 
 #[test]
+fn deletes_that_pass_a_leaf_per_round_trip_stay_with_one_holder() {
+    let (mut cluster, workers) = create_cluster(None);
+    let indexes = ENTRY_COUNT..10 * ENTRY_COUNT;
+    load_entries(&mut cluster, workers[0], indexes.clone());
+    workers.iter().for_each(|&worker| drop(cluster.scan_all(worker)));
+    cluster.run_for(Duration::from_secs(1));
+    let deletes = indexes.step_by(4).map(|index| create_delete(&create_key(index)));
+    let delete_count = deletes.clone().count() as u64;
+    measure_p99(&mut cluster, &workers, deletes, 30);
+    let parked_count = cluster.network.get_event_count("write_parked");
+    assert!(parked_count * 10 < delete_count, "parked_count is {parked_count} of {delete_count}");
+    cluster.finish();
+}
+
+#[test]
 fn hot_keys_lock_no_further_leaf() {
     let (mut cluster, workers) = create_cluster(None);
     let updates =
         (0..2000).map(|step| create_put(&create_key(1000 + step % 3 * 40), &create_value(step)));
-    measure_p99(&mut cluster, &workers, updates);
+    measure_p99(&mut cluster, &workers, updates, 2);
     assert!(cluster.network.get_event_count("write_parked") > 0, "the leaf is not contended");
     assert_eq!(cluster.network.get_event_count("leaf_locked_ahead"), 0);
     cluster.finish();

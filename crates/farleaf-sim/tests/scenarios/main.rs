@@ -3,6 +3,7 @@
 mod allocation;
 mod avoidance;
 mod batches;
+mod block_writes;
 mod blocked_reads;
 mod busy_leaves;
 mod catch_up;

@@ -125,6 +125,12 @@ impl<'a> Block<'a> {
         self.descriptor.has_flag(LAST)
     }
 
+    #[inline]
+    pub(super) fn get_position(&self) -> BlockPosition {
+        let is_reversed = self.descriptor.has_flag(REVERSED);
+        BlockPosition { is_first: self.is_first(), is_last: self.is_last(), is_reversed }
+    }
+
     /// Returns whether a scan leaves the node after this block.
     #[inline]
     pub(crate) fn is_at_edge(&self, is_reverse: bool) -> bool {
@@ -200,7 +206,7 @@ impl<'a> Block<'a> {
         &self.padded_bytes[self.locate_fence(is_high)]
     }
 
-    fn get_fence(&self, is_high: bool, key: &[u8]) -> Bytes {
+    pub(super) fn get_fence(&self, is_high: bool, key: &[u8]) -> Bytes {
         let prefix = &self.get_padded_prefix(key)[..self.get_prefix_length()];
         join_key(prefix, self.get_fence_suffix(is_high))
     }

@@ -31,9 +31,11 @@ impl Image {
         self.layout.get_block_count()
     }
 
-    /// Returns the index, in key order, of the block that covers `key`.
-    pub(crate) fn find_block_index(&self, key: &[u8]) -> usize {
-        self.layout.boundaries.find_block(Probe::at(key))
+    /// Returns a bit for each block that covers one of the ascending `keys`, at its index in key order.
+    #[inline]
+    pub(crate) fn find_blocks<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> u64 {
+        let mut cursor = BlockCursor::new(self);
+        keys.fold(0, |mask, key| mask | 1 << cursor.seek_block(key))
     }
 
     /// Starts loading what [`Image::prefetch_blocks`] reads into the processor's cache.

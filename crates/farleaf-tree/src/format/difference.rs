@@ -52,10 +52,9 @@ impl Difference {
         }
     }
 
-    /// Retires the block in `slot` of `old`.
-    pub(super) fn retire_block(&mut self, old: &Image, slot: usize) {
-        let offset = old.layout.geometry.get_offset(slot);
-        self.retired.push((offset as u16, (!old.get_checksum(slot)).to_le_bytes()));
+    /// Retires `block`, which is at `offset`.
+    pub(super) fn retire_block(&mut self, offset: usize, block: Block<'_>) {
+        self.retired.push((offset as u16, (!block.get_checksum()).to_le_bytes()));
     }
 
     fn is_written(&self, offset: usize) -> bool {
@@ -64,12 +63,23 @@ impl Difference {
 
     /// Lists the writes of the image `new` in the order in which they must be posted. There is at least one.
     pub(crate) fn list_patches<'a>(&'a self, new: &'a [u8]) -> impl Iterator<Item = Patch<'a>> {
+        self.list_part_patches(new, 0)
+    }
+
+    /// As [`Difference::list_patches`], for the bytes of the `new` image from `offset` on.
+    #[inline]
+    pub(super) fn list_part_patches<'a>(
+        &'a self,
+        new: &'a [u8],
+        offset: usize,
+    ) -> impl Iterator<Item = Patch<'a>> {
         let retire = |(offset, bytes): &'a (u16, [u8; CHECKSUM_BYTES])| {
             let offset = usize::from(*offset);
             Patch { offset, bytes, is_primary_only: self.is_written(offset) }
         };
-        let write = |range: &Range<u16>| {
-            Patch::new(range.start.into(), &new[range.start.into()..range.end.into()])
+        let write = move |range: &Range<u16>| {
+            let start = usize::from(range.start);
+            Patch::new(start, &new[start - offset..][..range.len()])
         };
         // A backup that takes over gets a new forecast from the next holder.
         let forecast = self.forecast.iter().map(|bytes| Patch {
@@ -147,7 +157,7 @@ impl Image {
                     == Validity::Retired
             };
             if !(*is_kept || self.has_retired_block && is_retired()) {
-                difference.retire_block(self, slot);
+                difference.retire_block(offset, self.get_block(slot));
             }
         }
         let has_new_header = self.bytes[..HEADER_BYTES] != new.bytes[..HEADER_BYTES];

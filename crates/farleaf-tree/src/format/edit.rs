@@ -1,10 +1,10 @@
 //! Editing the image of a locked leaf, without decoding or encoding the blocks that do not change.
 //!
 //! A block with room keeps its range, so one write publishes its edits. If a block overflows, the blocks around
-//! it [shift](super::shift) their entries. An overflow that they cannot take needs a new [`Layout`](super::layout::Layout).
+//! it [shift](super::shift) their entries. An overflow that they cannot take needs a new [`Layout`].
 
 use std::cmp::Ordering;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
@@ -13,8 +13,11 @@ use smallvec::SmallVec;
 use super::block::{Block, BlockForm, append_lengths, get_value_tag};
 use super::cursor::BlockCursor;
 use super::difference::Difference;
-use super::image::Image;
+use super::geometry::SlotGeometry;
+use super::image::{Image, Layout};
 use super::node::Node;
+use super::shift::{Shift, is_near_low};
+use super::view::View;
 use crate::entries::{Edit, Entries, StoredValue, append_bytes};
 use crate::key::{KeyBuffer, Probe, compare_keys};
 
@@ -75,6 +78,43 @@ impl BlockEdits<'_> {
             visit(suffix, value);
             next = stored.next();
         }
+    }
+
+    /// Appends `block` with the edits to `target`, as it is stored at `location`, and returns its number of entries.
+    /// Returns `None` if it does not fit in its slot. `get_fence` returns its high fence or else its low one.
+    #[inline]
+    pub(super) fn encode_block<F: Deref<Target = [u8]>>(
+        self,
+        block: Block<'_>,
+        get_fence: impl Fn(bool) -> F,
+        location: (&ChecksumKey, Pointer, usize),
+        geometry: SlotGeometry,
+        target: &mut Vec<u8>,
+    ) -> Option<usize> {
+        let (start, max_bytes) = (target.len(), geometry.get_stride());
+        if let &[edit] = self.edits
+            && let Some(count) = block.splice_entry(edit, location, max_bytes, target)
+        {
+            return Some(count);
+        }
+        target.truncate(start);
+        let mut entries = SmallVec::<[(&[u8], StoredValue<'_>); 16]>::new();
+        self.merge_entries(block, |suffix, value| entries.push((suffix, value)));
+        let ([low, high], entries) = ([false, true].map(get_fence), &entries[..]);
+        let position = block.get_position();
+        let form = BlockForm { fences: [&low, &high], position, level: 0, is_frozen: false };
+        let lengths =
+            || entries.iter().map(|&(suffix, value)| (suffix.len(), get_value_tag(value)));
+        let descriptor =
+            form.create_descriptor(block.get_prefix_length(), entries.len(), lengths, max_bytes)?;
+        form.encode(&descriptor, location, target, |target| {
+            for &(suffix, value) in entries {
+                append_lengths(&descriptor, || (suffix.len(), value), target);
+                append_bytes(target, suffix);
+                append_bytes(target, value.bytes);
+            }
+        });
+        Some(entries.len())
     }
 
     /// Returns the size of the block in `image` without the edits, and that of the entries that they store.
@@ -138,7 +178,7 @@ impl LeafEditor<'_> {
         }
         let mut difference = Difference::default();
         for (slot, source) in &sources {
-            difference.add_write(image.store_block(*slot, &self.buffers.bytes[source.clone()]));
+            difference.add_write(image.store_blocks(*slot, &self.buffers.bytes[source.clone()]));
         }
         image.set_entry_count(entry_count);
         Some(difference)
@@ -150,45 +190,56 @@ impl LeafEditor<'_> {
         let (layout, index) = (&image.layout, edits.index);
         let slot = layout.get_slot(index);
         let block = image.get_block(slot);
-        let prefix_length = block.get_prefix_length();
-        let mut entries = SmallVec::<[(&[u8], StoredValue<'_>); 16]>::new();
-        edits.merge_entries(block, |suffix, value| entries.push((suffix, value)));
-        let (fences, position, entries) =
-            (layout.get_fences(index), layout.get_position(index), &entries[..]);
-        let form = BlockForm { fences, position, level: 0, is_frozen: false };
-        let lengths =
-            || entries.iter().map(|&(suffix, value)| (suffix.len(), get_value_tag(value)));
-        let descriptor = form.create_descriptor(
-            prefix_length,
-            entries.len(),
-            lengths,
-            layout.geometry.get_stride(),
-        )?;
         let location = (self.checksum_key, self.pointer, layout.geometry.get_offset(slot));
-        form.encode(&descriptor, location, &mut self.buffers.bytes, |target| {
-            for &(suffix, value) in entries {
-                append_lengths(&descriptor, || (suffix.len(), value), target);
-                append_bytes(target, suffix);
-                append_bytes(target, value.bytes);
-            }
-        });
-        Some(entries.len() as isize - block.get_entry_count() as isize)
+        let get_fence = |is_high| layout.boundaries.get_fence(index + usize::from(is_high));
+        let count = edits.encode_block(
+            block,
+            get_fence,
+            location,
+            layout.geometry,
+            &mut self.buffers.bytes,
+        )?;
+        Some(count as isize - block.get_entry_count() as isize)
+    }
+
+    /// As [`LeafEditor::apply_edits`], for the edits of `blocks`, one of which overflows.
+    fn shift_entries(
+        &mut self,
+        image: &mut Image,
+        blocks: &[BlockEdits<'_>],
+    ) -> Option<Difference> {
+        let Layout { geometry, is_reversed, is_irregular, ref boundaries } = image.layout;
+        (!is_reversed).then_some(())?;
+        let view = &View::from_start(self.checksum_key, self.pointer, &image.bytes);
+        let (shift, part) = (Shift { view, geometry, blocks }, &mut self.buffers.part);
+        let last_key = blocks.last()?.edits.last()?.key;
+        let window = match !is_irregular && is_near_low(last_key, boundaries.get_outer_fences()) {
+            true => shift.pack_tail(boundaries.get_block_count(), part),
+            false => shift.balance_blocks(part),
+        }?;
+        let entry_count = image.get_entry_count() + part.entries.len() - window.initial_count;
+        self.max_entries.is_none_or(|max| entry_count <= max).then_some(())?;
+        let difference = shift.encode_window(&window, self.buffers);
+        image.store_blocks(window.slots.start, &self.buffers.bytes);
+        image.layout.boundaries.replace_blocks(window.slots, window.boundaries);
+        image.set_entry_count(entry_count);
+        Some(difference)
     }
 }
 
 impl Image {
     #[inline]
-    pub(super) fn set_entry_count(&mut self, entry_count: usize) {
+    fn set_entry_count(&mut self, entry_count: usize) {
         self.layout.boundaries.set_index(self.layout.get_block_count(), entry_count);
     }
 
-    /// Copies `block` to `slot`, and returns its range.
+    /// Copies `blocks` to the slots from `slot` on, and returns their range.
     #[inline]
-    pub(super) fn store_block(&mut self, slot: usize, block: &[u8]) -> Range<usize> {
+    fn store_blocks(&mut self, slot: usize, blocks: &[u8]) -> Range<usize> {
         let offset = self.layout.geometry.get_offset(slot);
-        let range = offset..offset + block.len();
+        let range = offset..offset + blocks.len();
         self.bytes.resize(self.bytes.len().max(range.end), 0);
-        self.bytes[range.clone()].copy_from_slice(block);
+        self.bytes[range.clone()].copy_from_slice(blocks);
         range
     }
 

@@ -18,14 +18,9 @@ const QUANTILE_SLACK_DIVISOR: usize = 4;
 /// An index into the entries for each boundary of the cells, the outer two included.
 pub(super) type Indexes = SmallVec<[usize; MAX_SLOT_COUNT + 2]>;
 
-pub(super) struct Grid {
-    /// The boundaries of the cells, the outer two included.
-    pub(super) boundaries: Boundaries,
-}
-
-impl Grid {
+impl Boundaries {
     /// Divides `[low, high)`, which holds `entries`. Returns `None` if the range is too narrow.
-    pub(super) fn new(
+    pub(super) fn for_grid(
         low: &[u8],
         high: &[u8],
         entries: &Entries,
@@ -38,7 +33,7 @@ impl Grid {
         let dropped_bytes = ((width / FENCE_RESOLUTION).checked_ilog2()? as usize / 8)
             .max((skip_count + 8).saturating_sub(MAX_KEY_BYTES));
         let unit = 1_u64.checked_shl(8 * dropped_bytes as u32).filter(|&unit| unit <= width)?;
-        let mut boundaries = Boundaries::for_blocks(cell_count);
+        let mut boundaries = Self::for_blocks(cell_count);
         // The entries are counted by cell, since a walk along the boundaries would mispredict each.
         let mut counts = [0_u16; MAX_SLOT_COUNT + 1];
         let mut lows = [u64::MAX; MAX_SLOT_COUNT + 1];
@@ -62,7 +57,7 @@ impl Grid {
             boundaries.push_coordinate(&low[..skip_count], lows[cell], index);
         }
         boundaries.push(high, entries.len());
-        Some(Self { boundaries })
+        Some(boundaries)
     }
 
     /// Divides the entries of `node`, of which it has at least `cell_count`, into cells of about equal size. Each
@@ -70,7 +65,7 @@ impl Grid {
     pub(super) fn for_quantiles(node: &Node, cell_count: usize) -> Self {
         let count = node.entries.len();
         let slack = count / cell_count / QUANTILE_SLACK_DIVISOR;
-        let mut boundaries = Boundaries::for_blocks(cell_count);
+        let mut boundaries = Self::for_blocks(cell_count);
         boundaries.push(&node.low, 0);
         for center in (1..cell_count).map(|cell| cell * count / cell_count) {
             let rank = |&index: &usize| (node.get_separator(index).len(), index.abs_diff(center));
@@ -78,7 +73,7 @@ impl Grid {
             boundaries.push(node.get_separator(index), index);
         }
         boundaries.push(&node.high, count);
-        Self { boundaries }
+        boundaries
     }
 
     /// Returns the boundaries that are nearest to those of the cells, with at most the entries of
@@ -90,13 +85,12 @@ impl Grid {
     pub(super) fn balance_indexes(&self, capacities: impl Iterator<Item = f32>) -> Indexes {
         let mut totals = SmallVec::<[f32; MAX_SLOT_COUNT + 2]>::from_slice(&[0.0]);
         capacities.for_each(|capacity| totals.push(totals[totals.len() - 1] + capacity));
-        let (cell_count, entry_count) =
-            (totals.len() - 1, self.boundaries.get_index(totals.len() - 1));
+        let (cell_count, entry_count) = (totals.len() - 1, self.get_index(totals.len() - 1));
         // The capacities are estimates.
         let scale = (entry_count as f32 / totals[cell_count]).max(1.0);
         totals.iter_mut().for_each(|total| *total *= scale);
         let mut pools = SmallVec::<[(f32, usize); MAX_SLOT_COUNT + 2]>::new();
-        for (index, total) in self.boundaries.iterate_indexes().zip(&totals) {
+        for (index, total) in self.iterate_indexes().zip(&totals) {
             let (mut sum, mut count) = (index as f32 - total, 1);
             while let Some(&(left_sum, left_count)) = pools.last()
                 && left_sum * (count as f32) < sum * left_count as f32

@@ -12,6 +12,7 @@ use super::geometry::{FORECAST_OFFSET, HEADER_BYTES};
 use super::header::Header;
 pub(crate) use super::layout::Layout;
 use super::node::{Child, Node};
+use super::shift::is_near_low;
 use crate::entries::{Entries, SHORT_BYTES, append_leading};
 use crate::key::{KeyBuffer, Probe, copy_bytes, join_key};
 use crate::request::Bytes;
@@ -88,7 +89,25 @@ impl Image {
         pointer: Pointer,
         bytes: &[u8],
     ) -> Option<(Node, Self)> {
-        let (node, layout, has_retired_block) = decode_blocks(checksum_key, pointer, bytes)?;
+        Self::from_bytes::<true>(checksum_key, pointer, bytes)
+    }
+
+    /// As [`Image::decode_locked`], but the node lacks its entries.
+    pub(crate) fn parse_locked(
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        bytes: &[u8],
+    ) -> Option<(Node, Self)> {
+        Self::from_bytes::<false>(checksum_key, pointer, bytes)
+    }
+
+    fn from_bytes<const HAS_ENTRIES: bool>(
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        bytes: &[u8],
+    ) -> Option<(Node, Self)> {
+        let (node, layout, has_retired_block) =
+            decode_blocks::<HAS_ENTRIES>(checksum_key, pointer, bytes)?;
         let length = layout.geometry.get_offset(layout.get_block_count()).min(bytes.len());
         let forecast = bytes
             .get(FORECAST_OFFSET..)
@@ -138,6 +157,12 @@ impl Image {
         })
     }
 
+    /// As [`Node::is_run_end`], for a leaf.
+    pub(crate) fn is_run_end(&self) -> bool {
+        let fences = self.layout.boundaries.get_outer_fences();
+        self.find_last_key().is_some_and(|key| is_near_low(&key, fences))
+    }
+
     /// Returns the number of entries of a leaf that are not below `key`, which it covers.
     pub(crate) fn count_entries_from(&self, key: &[u8]) -> usize {
         let get_block = |index| self.get_block(self.layout.get_slot(index));
@@ -150,12 +175,6 @@ impl Image {
     /// Returns the reference to this node.
     pub(crate) fn create_child(&self, pointer: Pointer) -> Child {
         self.layout.create_child(pointer)
-    }
-
-    /// Returns the checksum that the block in `slot` has in this image.
-    #[inline]
-    pub(super) fn get_checksum(&self, slot: usize) -> u64 {
-        u64::from_le_bytes(self.bytes[self.layout.geometry.get_offset(slot)..].as_chunks().0[0])
     }
 
     #[inline(always)]
@@ -182,12 +201,12 @@ pub(crate) fn decode_node(
     pointer: Pointer,
     bytes: &[u8],
 ) -> Option<Node> {
-    let (node, _, has_retired_block) = decode_blocks(checksum_key, pointer, bytes)?;
+    let (node, _, has_retired_block) = decode_blocks::<true>(checksum_key, pointer, bytes)?;
     (!has_retired_block).then_some(node)
 }
 
-/// Returns the node, its layout, and whether a block is retired.
-fn decode_blocks(
+/// Returns the node, its layout, and whether a block is retired. Without `HAS_ENTRIES`, the node lacks its entries.
+fn decode_blocks<const HAS_ENTRIES: bool>(
     checksum_key: &ChecksumKey,
     pointer: Pointer,
     bytes: &[u8],
@@ -196,7 +215,10 @@ fn decode_blocks(
     let Header { geometry, level, left, is_reversed, is_irregular, .. } = header;
     let (mut is_frozen, mut has_retired_block) = (header.is_frozen, false);
     let mut boundaries = Boundaries::for_blocks(geometry.get_slot_count());
-    let mut entries = Entries::with_capacity(geometry.get_slot_count() * 6, NODE_BYTES * 5 / 4);
+    let (mut entries, mut entry_count) = (Entries::default(), 0);
+    if HAS_ENTRIES {
+        entries = Entries::with_capacity(geometry.get_slot_count() * 6, NODE_BYTES * 5 / 4);
+    }
     let (mut slot, mut fence) = (header.first_slot, KeyBuffer::new(header.low_prefix));
     loop {
         let offset = geometry.get_offset(slot);
@@ -215,8 +237,12 @@ fn decode_blocks(
             (has_same_low && block.is_first()).then_some(())?;
         }
         (block.get_level() == level && block.has_fence(false, &fence)).then_some(())?;
-        boundaries.push(&fence, entries.len());
-        block.copy_entries(fence.get_padded(), 0..block.get_entry_count(), false, &mut entries);
+        boundaries.push(&fence, entry_count);
+        entry_count += block.get_entry_count();
+        if HAS_ENTRIES {
+            block.copy_entries(fence.get_padded(), 0..block.get_entry_count(), false, &mut entries);
+            entry_count = entries.len();
+        }
         block.load_fence(true, &mut fence);
         is_frozen &= block.is_frozen();
         if block.is_last() {
@@ -226,7 +252,7 @@ fn decode_blocks(
         (slot < geometry.get_slot_count()).then_some(())?;
     }
     (if is_reversed { slot } else { header.first_slot } == 0).then_some(())?;
-    boundaries.push(&fence, entries.len());
+    boundaries.push(&fence, entry_count);
     let (low, high) = (copy_bytes(boundaries.get_fence(0)), copy_bytes(&fence));
     let node = Node {
         level,

@@ -2,7 +2,7 @@
 //!
 //! | Node | Layout |
 //! | --- | --- |
-//! | Most nodes | One block per cell of a [`Grid`](super::grid::Grid). A full block passes entries on. |
+//! | Most nodes | One block per cell of a [grid](super::grid). A full block passes entries on. |
 //! | The last node of an ascending run | Dense, from the first slot on |
 //! | The same, if its inserts are far out of order | Dense, with the newest block in the first slot |
 

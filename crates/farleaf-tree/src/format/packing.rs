@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::block::{BlockPlan, BlockPosition};
 use super::boundaries::Boundaries;
 use super::geometry::SlotGeometry;
-use super::grid::{Grid, Indexes};
+use super::grid::Indexes;
 use super::layout::Layout;
 use super::node::Node;
 use super::sizing::{EntrySizes, LEAF_BLOCK_ENTRIES};
@@ -25,11 +25,18 @@ pub(super) enum Overflow {
 pub(super) struct Packer<'a> {
     node: &'a Node,
     geometry: SlotGeometry,
+    /// Whether the first block of the entries is the first of its node.
+    has_first_block: bool,
 }
 
 impl<'a> Packer<'a> {
     pub(super) fn new(node: &'a Node, geometry: SlotGeometry) -> Self {
-        Self { node, geometry }
+        Self::for_part(node, geometry, true)
+    }
+
+    /// Creates a packer for the entries of some adjacent blocks, which `node` has.
+    pub(super) fn for_part(node: &'a Node, geometry: SlotGeometry, has_first_block: bool) -> Self {
+        Self { node, geometry, has_first_block }
     }
 
     pub(super) fn pack(&self) -> Result<Layout, Overflow> {
@@ -79,6 +86,7 @@ impl<'a> Packer<'a> {
     fn can_hold(&self, indexes: Range<usize>, fences: [&[u8]; 2], is_first: bool) -> bool {
         #[cfg(test)]
         tests::EXAMINED_COUNT.set(tests::EXAMINED_COUNT.get() + indexes.len());
+        let is_first = is_first && self.has_first_block;
         let position = BlockPosition { is_first, ..BlockPosition::default() };
         BlockPlan::new(self.node, indexes, fences, position, self.geometry.get_stride()).is_some()
     }
@@ -126,39 +134,38 @@ impl<'a> Packer<'a> {
         let Node { entries, low, high, .. } = self.node;
         let (count, slot_count) = (entries.len(), self.geometry.get_slot_count());
         let is_plausible = count >= self.get_min_length() * slot_count && count <= 128 * slot_count;
-        let mut grid = is_plausible.then(|| Grid::new(low, high, entries, slot_count))??;
-        let displacement = self.move_boundaries(&mut grid)?;
+        let cells =
+            is_plausible.then(|| Boundaries::for_grid(low, high, entries, slot_count))??;
+        let (boundaries, displacement) = self.move_boundaries(&cells)?;
         (displacement as f32 <= MAX_MEAN_DISPLACEMENT * count as f32)
-            .then(|| self.create_layout(grid, false))
+            .then(|| self.create_layout(boundaries, false))
     }
 
     /// Gives each slot about the same number of entries, so that each has room for inserts.
     fn pack_evenly(&self) -> Option<Layout> {
         let (count, slot_count) = (self.node.entries.len(), self.geometry.get_slot_count());
         let is_plausible = (1..=128 * slot_count).contains(&count);
-        let mut grid =
-            is_plausible.then(|| Grid::for_quantiles(self.node, slot_count.min(count)))?;
-        self.move_boundaries(&mut grid)?;
-        Some(self.create_layout(grid, true))
+        let cells =
+            is_plausible.then(|| Boundaries::for_quantiles(self.node, slot_count.min(count)))?;
+        Some(self.create_layout(self.move_boundaries(&cells)?.0, true))
     }
 
-    fn create_layout(&self, Grid { boundaries }: Grid, is_irregular: bool) -> Layout {
+    fn create_layout(&self, boundaries: Boundaries, is_irregular: bool) -> Layout {
         Layout { geometry: self.geometry, is_reversed: false, is_irregular, boundaries }
     }
 
-    /// Moves the inner boundaries of `grid` as little as it takes for every block to fit its slot. Returns by how
-    /// many entries they have moved in total.
-    pub(super) fn move_boundaries(&self, grid: &mut Grid) -> Option<usize> {
-        let (cells, slot_count) = (&grid.boundaries, grid.boundaries.get_block_count());
+    /// Returns `cells` with their inner boundaries moved as little as it takes for every block to fit its slot, and
+    /// by how many entries they have moved in total.
+    pub(super) fn move_boundaries(&self, cells: &Boundaries) -> Option<(Boundaries, usize)> {
+        let slot_count = cells.get_block_count();
         let mut fitting_mask = 0_u64;
         for slot in 0..slot_count {
             let Range { start, end } = cells.get_indexes(slot);
             fitting_mask |= u64::from(self.can_hold_near_cell(cells, slot, start, end)) << slot;
         }
         let indexes = match fitting_mask.count_ones() as usize == slot_count {
-            true if self.node.level == 0 => return Some(0),
             true => cells.iterate_indexes().collect(),
-            false => self.fit_indexes(grid, fitting_mask)?,
+            false => self.fit_indexes(cells, fitting_mask)?,
         };
         let (mut moved, mut copied_count, mut displacement) =
             (Boundaries::for_blocks(slot_count), 0, 0);
@@ -171,8 +178,7 @@ impl<'a> Packer<'a> {
             }
         }
         moved.extend_from(cells, copied_count..slot_count + 1);
-        grid.boundaries = moved;
-        Some(displacement)
+        Some((moved, displacement))
     }
 
     /// Returns the fewest entries of a block. A child must be in one block, so an inner block is never empty
@@ -226,10 +232,10 @@ impl<'a> Packer<'a> {
         1 + indexes.take_while(has_room).count()
     }
 
-    /// Returns indexes near those of `grid` with which every block fits its slot. `fitting_mask` has a bit for
+    /// Returns indexes near those of `cells` with which every block fits its slot. `fitting_mask` has a bit for
     /// each cell that does.
-    fn fit_indexes(&self, grid: &Grid, fitting_mask: u64) -> Option<Indexes> {
-        let (count, cells) = (self.node.entries.len(), &grid.boundaries);
+    fn fit_indexes(&self, cells: &Boundaries, fitting_mask: u64) -> Option<Indexes> {
+        let count = self.node.entries.len();
         let fits = |slot: usize, start, end| match cells.get_indexes(slot) == (start..end) {
             true => fitting_mask >> slot & 1 == 1,
             false => self.can_hold_near_cell(cells, slot, start, end),
@@ -247,7 +253,7 @@ impl<'a> Packer<'a> {
             }
             previous.1
         };
-        let mut indexes = grid.balance_indexes((0..slot_count).map(get_capacity));
+        let mut indexes = cells.balance_indexes((0..slot_count).map(get_capacity));
         let min_length = self.get_min_length();
         for slot in 0..slot_count - 1 {
             let (start, max_end) = (indexes[slot], count - min_length * (slot_count - 1 - slot));

@@ -192,7 +192,7 @@ fn blocks_are_changed_without_the_rest_of_their_leaf() {
             let mut key = leaf.entries.get_key(index).to_vec();
             key.extend((is_tail || random.bool() && key.len() < MAX_KEY_BYTES).then_some(0));
             let view = View::from_start(&KEY, POINTER, &memory);
-            let Some(block) = LockedBlock::find(&memory, &view, &key) else { continue };
+            let Some(block) = LockedBlock::find(&memory, &view, &key, None) else { continue };
             // A value of the same length, or none, leaves the descriptor in its form.
             let lengths =
                 [leaf.entries.get_value(index).len(), random.usize(..32), random.usize(..32)];
@@ -201,7 +201,8 @@ fn blocks_are_changed_without_the_rest_of_their_leaf() {
             changed
                 .entries
                 .apply_edits(&[Edit { key: &key, value: value.map(StoredValue::from_inline) }]);
-            let Some(difference) = block.encode_edit(&view, value.map(StoredValue::from_inline))
+            let Some(difference) =
+                block.encode_edit(value.map(StoredValue::from_inline), &mut Default::default())
             else {
                 continue;
             };

@@ -24,16 +24,16 @@ pub(crate) struct LocalLatch {
 }
 
 impl LocalLatch {
-    /// Attaches a lock that has just been taken, with the whole `image` of its node.
+    /// Attaches a lock that has just been taken, with the whole `image` of its node. A leaf is not decoded.
     pub(crate) fn attach_image(self, lock: Lock, image: &[u8]) -> LockOutcome {
         let checksum_key = self.table.session.get_checksum_key();
-        let Some((node, image)) = Image::decode_locked(checksum_key, self.state.pointer, image)
+        let Some((node, image)) = Image::parse_locked(checksum_key, self.state.pointer, image)
         else {
             return LockOutcome::Gone;
         };
         self.table.inbox.expect_contention();
         self.state.history.set(self.table.order.start_history());
-        LockOutcome::Locked(self.attach_lock(LockedNode::new(lock, node, image)))
+        LockOutcome::Locked(self.attach_lock(LockedNode::from_image(lock, node, image)))
     }
 
     #[inline]

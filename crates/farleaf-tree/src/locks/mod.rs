@@ -84,7 +84,7 @@ pub(crate) struct LockTable {
     expiry_added: Notify,
     /// When leaves were last released to make room.
     evicted_at: Cell<Timestamp>,
-    edit_buffers: RefCell<EditBuffers>,
+    pub(crate) edit_buffers: RefCell<EditBuffers>,
 }
 
 deref_to_context!(LockTable);
@@ -149,6 +149,19 @@ impl LockTable {
 
     /// Takes over the lock from the previous task, or tries once to lock the node.
     pub(crate) async fn try_lock(
+        self: &Rc<Self>,
+        pointer: Pointer,
+        class: LockClass,
+    ) -> LockOutcome {
+        let mut outcome = self.try_lock_undecoded(pointer, class).await;
+        if let LockOutcome::Locked(guard) = &mut outcome {
+            guard.decode_entries();
+        }
+        outcome
+    }
+
+    /// As [`LockTable::try_lock`], but the entries of a leaf may not be decoded.
+    pub(crate) async fn try_lock_undecoded(
         self: &Rc<Self>,
         pointer: Pointer,
         class: LockClass,

@@ -17,6 +17,8 @@ use crate::request::Bytes;
 const YIELD_ROUND_TRIPS: u32 = 6;
 /// A sender reads an answer and writes its retry, and each waits for the frame in flight.
 const RETRY_ROUND_TRIPS: u32 = 4;
+/// Inserts extend the time for which a leaf is cached by at most this many halves.
+const MAX_EXTENSION_COUNT: usize = 8;
 
 impl LockTable {
     /// Keeps a contended leaf locked after its queue has drained, as if it had an operation after `delay`.
@@ -24,6 +26,18 @@ impl LockTable {
     pub(crate) fn cache_lock(&self, state: &NodeLockState, delay: Duration) {
         let deadline = self.fabric.get_time() + delay + self.admission.get_lock_cache_time();
         state.cached_until.update(|until| until.max(deadline));
+    }
+
+    /// Keeps a cached leaf locked for longer after `insert_count` inserts. Each adds a fixed time, so a run with a
+    /// steady rate stays locked through the gaps between its inserts, and its senders are not declined.
+    #[inline]
+    pub(crate) fn extend_cache_time(&self, state: &NodeLockState, insert_count: usize) {
+        let (now, cache_time) = (self.fabric.get_time(), self.admission.get_lock_cache_time());
+        if state.is_cached(now) && state.is_tail() && state.has_senders() {
+            let extension = cache_time / 2 * insert_count.min(MAX_EXTENSION_COUNT) as u32;
+            let limit = now + cache_time / 2 * MAX_EXTENSION_COUNT as u32;
+            state.cached_until.update(|until| until.max(limit.min(until + extension)));
+        }
     }
 
     /// Keeps a leaf locked until a sender with `delay` has repeated its write. A new lock would need a

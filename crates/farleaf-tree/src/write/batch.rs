@@ -80,6 +80,7 @@ impl BatchCommitter {
         let Evaluation { edits, changes, regrouping, results, .. } = &mut evaluation;
         self.follow_sequence(guard, &operations, edits);
         HotRange::record_inserts(guard, edits, changes.insert_count, self.fabric.get_time());
+        self.structure.locks.extend_cache_time(guard.get_state(), changes.insert_count);
         guard.get_state().freed_bytes.update(|count| count + changes.freed_bytes);
         let staging = stage_edits(guard, edits, std::mem::take(changes), may_edit_blocks);
         let (regrouping, results) = (std::mem::take(regrouping), std::mem::take(results));

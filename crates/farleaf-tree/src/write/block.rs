@@ -19,6 +19,7 @@ use super::combiner::Combiner;
 use super::mutation::apply_mutation;
 use crate::context::{Context, deref_to_context};
 use crate::entries::{Effect, StoredValue};
+use crate::format::edit::EditBuffers;
 use crate::format::fill::{UNDERFULL, count_freed_bytes};
 use crate::format::geometry::HEADER_BYTES;
 use crate::format::image::decode_node;
@@ -32,6 +33,7 @@ use crate::operation::{Operation, OperationResult, Origin, complete_request};
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Write, WriteRef};
+use crate::routes::LeftLink;
 use crate::routes::window::Window;
 use crate::structure::Structure;
 
@@ -46,6 +48,14 @@ struct RoutedRequest {
     retry_count: u8,
     /// Its attempts that have found the leaf locked.
     busy_count: u8,
+    /// The first slot of its first read, unless that is the whole leaf.
+    slot: Option<u8>,
+}
+
+impl RoutedRequest {
+    fn new(id: RequestId, retry_count: u8) -> Self {
+        Self { id, retry_count, busy_count: 0, slot: None }
+    }
 }
 
 /// A write that waits for a reply.
@@ -118,15 +128,31 @@ impl BlockWriter {
             let ids = waiting_ids.drain(..count).filter(|&id| self.worker.pending.is_pending(id));
             let ids: SmallVec<[_; PREFETCH_GROUP]> = ids.collect();
             for (&id, window) in ids.iter().zip(self.find_windows(&ids)) {
-                let request = RoutedRequest { id, retry_count: 0, busy_count: 0 };
+                let request = RoutedRequest::new(id, 0);
                 let member = window.map(|it| self.session.get_primary_index(it.child.pointer.node));
-                if member.is_none_or(|member| self.admit_to_link(id, member))
+                if member.is_none_or(|member| self.admit_write(id, member))
                     && !window.is_some_and(|window| self.start_write(request, window))
                 {
                     route_request(id);
                 }
             }
         }
+    }
+
+    /// As [`Context::admit_to_link`], which also needs [`BlockWriter::has_room`].
+    #[inline]
+    fn admit_write(&self, id: RequestId, member: usize) -> bool {
+        if !self.has_room(member) && !self.link_queues.is_starting(member) {
+            self.defer_request(id, member);
+            return false;
+        }
+        self.admit_to_link(id, member)
+    }
+
+    /// Returns whether a further write may wait for `member`.
+    #[inline]
+    pub(super) fn has_room(&self, member: usize) -> bool {
+        self.queues[member].borrow().len() < self.structure.admission.get_block_write_limit()
     }
 
     /// Starts `operation` on the leaf `pointer` after its first detour, such as a cache miss or an outdated
@@ -136,8 +162,7 @@ impl BlockWriter {
         else {
             return false;
         };
-        let request =
-            RoutedRequest { id: *id, retry_count: operation.retry_count.get(), busy_count: 0 };
+        let request = RoutedRequest::new(*id, operation.retry_count.get());
         request.retry_count == 1
             && !operation.is_suspect.get()
             && self.accepts_write(write)
@@ -152,7 +177,8 @@ impl BlockWriter {
 
     /// Returns `false` if this worker already uses the leaf, or its commit would have to wait.
     #[inline]
-    fn start_write(&self, request: RoutedRequest, window: Window) -> bool {
+    fn start_write(&self, mut request: RoutedRequest, window: Window) -> bool {
+        request.slot = window.get_first_slot().map(|slot| slot as u8);
         let pointer = window.child.pointer;
         self.session.can_commit(pointer.node)
             && (self.structure.locks.try_latch(pointer))
@@ -345,11 +371,17 @@ impl BlockWriter {
         let Some(write) = self.worker.pending.get_write(request.id) else { return };
         let is_alone = !latch.state.is_reserved.get() && session.can_commit(node);
         let edit = (is_alone && self.is_below_entry_limit(window, bytes)).then(|| {
-            edit_blocks(header, &window.create_view(session.get_checksum_key(), bytes), &write)
+            let view = &window.create_view(session.get_checksum_key(), bytes);
+            let block = LockedBlock::find(header, view, &write.key, request.slot.map(usize::from))?;
+            edit_block(&block, view, &write, &mut self.structure.locks.edit_buffers.borrow_mut())
         });
         drop(write);
         let Some(edit) = edit.flatten() else {
-            return self.load_leaf(request, latch, lock, window, bytes);
+            let link = self.find_left_link(request.id, latch.state.pointer, header);
+            return match link {
+                Some(link) => self.reroute_write(request, link),
+                None => self.load_leaf(request, latch, lock, window, bytes),
+            };
         };
         let (min_fill, BlockEdit { result, difference, .. }) = (self.choose_min_fill(&edit), edit);
         if !self.worker.pending.set_may_have_applied(request.id, difference.is_some()) {
@@ -393,6 +425,18 @@ impl BlockWriter {
         })
     }
 
+    /// Returns the left link in the `header` of the live leaf `pointer`, if the key of the write `id` has been split off.
+    fn find_left_link(&self, id: RequestId, pointer: Pointer, header: &[u8]) -> Option<LeftLink> {
+        let view = View::from_start(self.session.get_checksum_key(), pointer, header);
+        view.header.filter(|header| header.level == 0 && !header.is_frozen)?;
+        view.find_left(Probe::at(&self.worker.pending.get_write(id)?.key))
+    }
+
+    fn reroute_write(&self, request: RoutedRequest, link: LeftLink) {
+        let operations = Vec::from_iter(self.create_operation(request));
+        self.combiner.queues.add_misrouted(operations, Some(link));
+    }
+
     /// Reads the whole leaf, or passes it on with its lock if `bytes` is that already.
     fn load_leaf(
         &self,
@@ -420,11 +464,16 @@ impl BlockWriter {
     /// Returns `false` if the write has timed out.
     fn pass_to_combiner(&self, request: RoutedRequest, state: &Rc<NodeLockState>) -> bool {
         self.fabric.count_event("block_write_passed_on");
-        let operation = Operation::for_request(self, request.id, &self.structure.locks.order);
-        let Some(operation) = operation else { return false };
-        operation.retry_count.set(request.retry_count);
+        let Some(operation) = self.create_operation(request) else { return false };
         self.combiner.enqueue_operations(state, [operation]);
         true
+    }
+
+    /// Returns `None` if the write has timed out.
+    fn create_operation(&self, request: RoutedRequest) -> Option<Operation> {
+        let operation = Operation::for_request(self, request.id, &self.structure.locks.order)?;
+        operation.retry_count.set(request.retry_count);
+        Some(operation)
     }
 }
 
@@ -439,8 +488,12 @@ struct BlockEdit {
 
 /// Returns `None` if `write` needs more than `view`.
 #[inline]
-fn edit_blocks(header: &[u8], view: &View<'_>, write: &Write) -> Option<BlockEdit> {
-    let block = LockedBlock::find(header, view, &write.key)?;
+fn edit_block(
+    block: &LockedBlock<'_>,
+    view: &View<'_>,
+    write: &Write,
+    buffers: &mut EditBuffers,
+) -> Option<BlockEdit> {
     let current = block.find_value();
     current.is_none_or(|value| !value.is_overflow()).then_some(())?;
     let (is_envelope, arena) = (current.is_some_and(StoredValue::is_envelope), Bump::new());
@@ -451,7 +504,7 @@ fn edit_blocks(header: &[u8], view: &View<'_>, write: &Write) -> Option<BlockEdi
     }
     let is_reference = write.to_ref().stores_envelope();
     let value = effect.get_value().map(|bytes| StoredValue { bytes, is_reference });
-    let difference = block.encode_edit(view, value)?;
+    let difference = block.encode_edit(value, buffers)?;
     let [old_length, length] = [current, value].map(|it| Some(it?.bytes.len()));
     let freed_bytes = count_freed_bytes(&write.key, old_length, length);
     let block_fill = if freed_bytes > 0 { difference.measure_block_fill(view) } else { 1.0 };

@@ -56,22 +56,15 @@ impl ContentionPredictor {
 
     /// Returns whether the leaf of a single write is probably one that many workers need: a tail, or a leaf
     /// that a backlog has reached. It would otherwise pass from one such write to the next, and decline all others.
-    pub(super) fn expects_other_writers(
-        &self,
-        guard: &mut Guard,
-        operations: &[Operation],
-    ) -> bool {
+    pub(super) fn expects_other_writers(&self, guard: &Guard, operations: &[Operation]) -> bool {
         let is_late =
             || self.expects_busy_lock() && operations.iter().any(|it| it.retry_count.get() > 0);
-        let mut is_run_end = || {
-            guard.decode_entries();
-            guard.node.is_run_end()
-        };
         let now = self.fabric.get_time();
         let (count, started_at) =
             Some(self.guesses.get()).filter(|it| now < it.1 + MAX_GUESSES.1).unwrap_or((0, now));
         let may_guess = count < MAX_GUESSES.0;
-        let is_expected = may_guess && self.has_many_workers() && (is_late() || is_run_end());
+        let is_expected =
+            may_guess && self.has_many_workers() && (is_late() || guard.get_image().is_run_end());
         self.guesses.set((count + u32::from(is_expected), started_at));
         is_expected
     }

@@ -95,7 +95,7 @@ impl LeafLocker {
             }
             let high = self.contention.find_contended_fence(state, attempt);
             match self.try_lock_leaf(state, attempt, high.is_some()).await {
-                LockOutcome::Locked(guard) if guard.node.is_frozen => {
+                LockOutcome::Locked(guard) if state.is_frozen.get() => {
                     Box::pin(self.handle_frozen_leaf(guard)).await
                 }
                 // A write has joined the reads that started this task.
@@ -137,8 +137,9 @@ impl LeafLocker {
     ) -> LockOutcome {
         let is_first = attempt == 0 && !state.is_held_leaf();
         let class = if is_contended { LockClass::Contended } else { LockClass::Limited };
-        let outcome =
-            Purpose::Lock.instrument(self.structure.locks.try_lock(state.pointer, class)).await;
+        let outcome = Purpose::Lock
+            .instrument(self.structure.locks.try_lock_undecoded(state.pointer, class))
+            .await;
         if is_first {
             self.contention.record_first_attempt(matches!(outcome, LockOutcome::Busy { .. }));
         }
@@ -182,7 +183,8 @@ impl LeafLocker {
 
     /// Waits a little for the merger. The leaf may also have been absorbed long ago. Helping takes the
     /// lock of its sibling, for which hundreds of workers could contend, so only a long wait leads to that.
-    async fn handle_frozen_leaf(&self, guard: Guard) {
+    async fn handle_frozen_leaf(&self, mut guard: Guard) {
+        guard.decode_entries();
         let retry_count = self.queues.with_queue(guard.get_state(), |queue| {
             queue.operations.iter().map(|it| it.retry_count.get()).max()
         });

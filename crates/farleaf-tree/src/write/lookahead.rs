@@ -15,7 +15,7 @@ use crate::locks::{Guard, LockClass, LockOutcome, NodeLockState};
 use crate::operation::Operation;
 use crate::request::{Bytes, Span};
 
-const MAX_LEAF_COUNT: usize = 8;
+const MAX_LEAF_COUNT: usize = 64;
 
 impl BatchCommitter {
     /// Follows the `edits` that `operations` make to a contended leaf.
@@ -28,22 +28,23 @@ impl BatchCommitter {
     ) {
         let (state, outline, now) =
             (guard.get_state(), guard.get_outline(), self.fabric.get_time());
-        let (Some(first), Some(last)) = (edits.first(), edits.last()) else { return };
-        // A tail and the leaves that are split off it stay with their holder anyway.
+        let Some(last) = edits.last() else { return };
+        // A tail and the leaves that are split off it stay with their holder anyway, and a sole writer has no contention.
         if !state.is_cached(now)
             || state.is_split_off()
+            || !operations.iter().any(Operation::is_remote)
             || interpolate(last.key, outline.low, outline.high) < OPEN_RANGE_POSITION
             || self.fabric.has_bug(SeededBug("skip-lookahead"))
         {
             return;
         }
         let (image, mut sequence) = (guard.get_image(), state.sequence.borrow_mut());
-        let blocks = [first, last].map(|edit| image.find_block_index(edit.key));
-        if let Some(speed) =
-            sequence.record_commit(blocks, edits.len(), image.get_block_count(), now)
-        {
+        let blocks = image.find_blocks(edits.iter().map(|edit| edit.key));
+        if let Some(speed) = sequence.record_commit(blocks, image.get_block_count(), now) {
             let lead_time = self.structure.admission.get_lock_cache_time() / 2;
-            let count = 1 + (speed * lead_time.as_secs_f32()) as usize;
+            // Random writes have no speed that would take them there while the lock is kept.
+            let position = (blocks.ilog2() + 1) as f32 / image.get_block_count() as f32;
+            let count = (position + speed * lead_time.as_secs_f32()) as usize;
             let held_high = self.lock_following_leaves(outline.high, count.min(MAX_LEAF_COUNT));
             sequence.held_high = held_high.or(sequence.held_high.take());
         }
@@ -67,7 +68,7 @@ impl BatchCommitter {
     fn lock_following_leaves(&self, fence: &[u8], count: usize) -> Option<Bytes> {
         let (locks, mut fence) = (&self.structure.locks, copy_bytes(fence));
         let (mut held_high, mut is_contiguous) = (None, true);
-        for _ in 0..count {
+        for distance in 1..=count {
             if fence.is_empty() || !self.may_hold_leaves() {
                 break;
             }
@@ -79,23 +80,27 @@ impl BatchCommitter {
             }
             let route = self.worker.cache.borrow().find_unmarked_route(0, Probe::at(&fence));
             let Some(route) = route else { break };
-            self.start_lock(route.child.pointer);
+            self.start_lock(route.child.pointer, distance);
             (fence, is_contiguous) = (route.high, false);
         }
         held_high
     }
 
-    /// Tries once to lock the leaf `pointer` and keep it, unless this worker uses it already.
-    fn start_lock(&self, pointer: Pointer) {
+    /// Tries once to lock the leaf `pointer` and keep it, unless this worker uses it already. It is `distance`
+    /// leaves after that of the sequence.
+    fn start_lock(&self, pointer: Pointer, distance: usize) {
         let locks = self.structure.locks.clone();
         if locks.find_state(pointer).is_some() || !self.session.is_writable(pointer.node) {
             return;
         }
+        let lead = (self.fabric.get_time(), distance);
         self.spawner.spawn(Purpose::Lock.instrument(async move {
-            if let LockOutcome::Locked(guard) = locks.try_lock(pointer, LockClass::Limited).await
+            if let LockOutcome::Locked(guard) =
+                locks.try_lock_undecoded(pointer, LockClass::Limited).await
                 && guard.get_state().is_held_leaf()
             {
                 locks.fabric.count_event("leaf_locked_ahead");
+                guard.get_state().sequence.borrow_mut().lead = Some(lead);
                 locks.cache_lock(guard.get_state(), Duration::ZERO);
             }
         }));

@@ -139,6 +139,12 @@ impl Writer {
         self.block_writer.start_writes(|id| self.route_request(id));
     }
 
+    /// Returns whether a further write to a cold leaf may wait for `member`.
+    #[inline]
+    pub(crate) fn has_room(&self, member: usize) -> bool {
+        self.block_writer.has_room(member)
+    }
+
     /// Advances the writes to cold leaves whose replies have arrived.
     pub(crate) fn poll_block_writes(self: &Rc<Self>, context: &mut task::Context<'_>) {
         self.block_writer.poll_writes(context);
