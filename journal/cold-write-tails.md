@@ -33,6 +33,9 @@ Figures without a machine are from the simulator with 24 workers on its fast net
 | One shift of entries for held leaves and for block writes | There were two, and that of block writes decoded each block into a node of its own. | 288 instead of 313 commit bytes per operation of `small-depots`, and 280 instead of 270 in `late-arrivals` |
 | A leaf that has been locked is not decoded | Its entries were decoded, dropped, and decoded again to tell whether it is a tail. | Not measured alone. Both were 2 to 3% of a profile. |
 
+Entries pass through at most 12 blocks, and 3 in an irregular leaf. With 12 there too, lookups of names took 1.17 round trips instead of 1.10, since only a new layout updates a directory. Their
+bytes vary from 460 to 1,470 between such settings without a trend, which is not explained.
+
 **A wrong guess.** The longer lock and the lookahead first applied to a sole writer too. A scan then no longer overtook its rolling deletes, and a full pool took longer to refuse a write.
 
 ## Why the updates of hot keys stay parked

@@ -211,7 +211,8 @@ impl LeafEditor<'_> {
         let Layout { geometry, is_reversed, is_irregular, ref boundaries } = image.layout;
         (!is_reversed).then_some(())?;
         let view = &View::from_start(self.checksum_key, self.pointer, &image.bytes);
-        let (shift, part) = (Shift { view, geometry, blocks }, &mut self.buffers.part);
+        let (shift, part) =
+            (Shift { view, geometry, is_irregular, blocks }, &mut self.buffers.part);
         let last_key = blocks.last()?.edits.last()?.key;
         let window = match !is_irregular && is_near_low(last_key, boundaries.get_outer_fences()) {
             true => shift.pack_tail(boundaries.get_block_count(), part),

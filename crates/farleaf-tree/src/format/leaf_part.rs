@@ -97,18 +97,19 @@ impl<'a> LockedBlock<'a> {
         edits: BlockEdits<'_>,
         buffers: &mut EditBuffers,
     ) -> Option<PartDifference> {
-        let Self { view, header, key, .. } = *self;
-        let shift = Shift { view, geometry: header.geometry, blocks: &[edits] };
+        let Self { view, header: Header { geometry, is_irregular, low_prefix, .. }, key, .. } =
+            *self;
+        let shift = Shift { view, geometry, is_irregular, blocks: &[edits] };
         let last_block = guess_last_slot(view).and_then(|it| Some((it, view.get_block(it, key)?)));
         let is_tail = |(_, last): &(usize, Block<'_>)| {
-            !header.is_irregular && is_near_low(key, [header.low_prefix, &last.get_high(key)])
+            !is_irregular && is_near_low(key, [low_prefix, &last.get_high(key)])
         };
         let window = match last_block.filter(is_tail) {
             Some((slot, _)) => shift.pack_tail(slot + 1, &mut buffers.part),
             None => shift.balance_blocks(&mut buffers.part),
         }?;
         let difference = shift.encode_window(&window, buffers);
-        let offset = header.geometry.get_offset(window.slots.start);
+        let offset = geometry.get_offset(window.slots.start);
         Some(PartDifference { difference, bytes: buffers.bytes.clone(), offset })
     }
 }

@@ -20,12 +20,15 @@ use crate::key::{KeyBuffer, OPEN_RANGE_POSITION, compare_keys, copy_bytes, inter
 
 /// Entries pass through at most this many blocks. A new layout also finds whether the leaf has become irregular.
 const MAX_DISTANCE: usize = 12;
+/// The same in an irregular leaf. Each shift outdates its directory, whereas a new layout updates that.
+const MAX_IRREGULAR_DISTANCE: usize = 3;
 
 /// The edits of a live leaf, of which one overflows its block.
 pub(super) struct Shift<'a> {
     /// It is exact, and has the geometry of the leaf.
     pub(super) view: &'a View<'a>,
     pub(super) geometry: SlotGeometry,
+    pub(super) is_irregular: bool,
     pub(super) blocks: &'a [BlockEdits<'a>],
 }
 
@@ -99,7 +102,7 @@ impl Shift<'_> {
     fn find_room(&self, mut slot: usize, step: isize) -> Option<usize> {
         let (_, mut block) = self.view.parse_block(slot)?;
         let entry_bytes = block.estimate_entry_bytes() - block.get_prefix_length();
-        for _ in 0..MAX_DISTANCE {
+        for _ in 0..if self.is_irregular { MAX_IRREGULAR_DISTANCE } else { MAX_DISTANCE } {
             (!block.is_at_edge(step < 0)).then_some(())?;
             slot = slot.checked_add_signed(step)?;
             (_, block) = self.view.parse_block(slot)?;
