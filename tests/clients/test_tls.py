@@ -3,10 +3,13 @@
 import socket
 import ssl
 import subprocess
+import time
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+import psutil
 import pytest
 import redis
 import trustme
@@ -70,6 +73,30 @@ def test_the_server_closes_its_session_after_quit(
     ) as connection:
         connection.sendall(b"QUIT\r\n")
         assert connection.makefile("rb").read() == b"+OK\r\n"
+
+
+def test_a_timeout_fails_no_command_that_arrives_later(
+    tls_cluster: Cluster, tls_directory: Path
+) -> None:
+    children = psutil.Process().children()
+    [server] = [child for child in children if "serve" in child.cmdline()]
+    client = tls_cluster.connect_client(ssl=True, ssl_ca_certs=tls_directory / "authority.pem")
+    connection = client.connection_pool.get_connection()
+    server.suspend()
+    try:
+        # Each command is a record of its own, and waits for longer than the server's timeout.
+        for _ in range(200):
+            connection.send_command("GET", "key")
+        time.sleep(2)
+    finally:
+        server.resume()
+    for _ in range(200):
+        with suppress(redis.ResponseError):
+            connection.read_response()
+    # Another connection waits until the server has a new lease.
+    client.get("key")
+    connection.send_command("GET", "key")
+    assert connection.read_response() is None
 
 
 @pytest.mark.parametrize(

@@ -187,6 +187,11 @@ impl Pipeline {
         }
     }
 
+    /// Lets the commands run that begin after the next `max_length` bytes of input.
+    pub(crate) fn limit_expired_input(&mut self, max_length: usize) {
+        self.expired_length = self.expired_length.min(max_length);
+    }
+
     /// Fails every operation that has not been submitted, and those in the next `length` bytes of input.
     pub(crate) fn cancel_commands(&mut self, length: usize) {
         self.expire_input(length, Cause::Cancelled);

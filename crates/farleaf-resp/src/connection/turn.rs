@@ -212,6 +212,10 @@ impl Connection {
                 false => StopReason::GrantUsed,
             };
         }
+        // TLS records in the kernel have counted with their overhead, and the excess would fail later commands.
+        if self.pipeline.has_expired_input() && self.socket.count_queued_bytes() == 0 {
+            self.pipeline.limit_expired_input(self.socket.get_received_length());
+        }
         // The replies that needed no operation.
         self.send_replies(turn.buffer)?;
         if stop_reason == StopReason::IncompleteInput && self.socket.is_at_end() {
