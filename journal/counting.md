@@ -47,3 +47,5 @@ The first version read the lowest part of each round in pages of 512 entries, wi
 The last column shows that the machine was 2.2 times as fast in the second run, so the gain for small groups is about 14 times, and large groups are unchanged. Keys by parcel id form such small groups. Range deletes in one leaf run one after another, while deletes of single keys share a commit. Now only a group whose expired keys continue beyond the page gets a range delete.
 
 A timestamp in milliseconds that is read as microseconds lies in 1970, so a wrong `--timestamp` would expire every key. The command therefore deletes nothing before September 2001.
+
+Text can sort between two old timestamps without being one. The first command deleted a key that was written a second earlier as `2027-01-10 03:52:05`, since a space sorts before the `T` of the cutoff, and took the counter `12` for a time in 2008. For the text formats it now parses each key with `trim_if`, and deletes single keys. A range delete of each parsed page would be faster, but could take a key that was inserted after the read. On a busy machine, 1 million keys in 50 groups took 19 s instead of 1 s. The binary formats still use range deletes.

@@ -97,6 +97,8 @@ impl Client {
         fn bulk_delete(range: impl IntoKeyRange) -> Result<u64, Error>;
         fn trim(prefix: impl AsRef<[u8]>, grouping: Grouping, expired: impl IntoKeyRange)
             -> Result<u64, Error>;
+        fn trim_if(prefix: impl AsRef<[u8]>, grouping: Grouping, expired: impl IntoKeyRange,
+            filter: impl FnMut(&[u8]) -> bool + Send) -> Result<u64, Error>;
         fn count(range: impl IntoKeyRange) -> Result<u64, Error>;
         fn estimate_count(range: impl IntoKeyRange) -> Result<u64, Error>;
         fn execute(request: Request) -> Result<Response, Error>;

@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
-use farleaf::{BatchOperation, BatchOutcome, Response, WriteBatch};
+use farleaf::{BatchOperation, BatchOutcome, Condition, Response, WriteBatch};
 
 use super::data::{Formats, add_outcome};
 use crate::arguments::UsageError;
@@ -110,10 +110,13 @@ impl Arguments {
         for ((operation, result), number) in
             batch.get_operations().iter().zip(&outcome.results).zip(1..)
         {
+            let is_insert =
+                operation.get_write().is_some_and(|it| it.condition == Condition::Absent);
             let reason = match result {
                 Ok(Response::Written { applied: false, existed: false, .. }) => {
                     "it is absent".to_owned()
                 }
+                Ok(Response::Written { applied: false, .. }) if is_insert => "it exists".to_owned(),
                 Ok(Response::Written { applied: false, .. }) => "it has another value".to_owned(),
                 Err(error) => error.to_string(),
                 Ok(_) => continue,

@@ -2,7 +2,6 @@
 
 use std::ffi::OsString;
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -34,9 +33,9 @@ enum TimestampFormat {
     /// The same in nanoseconds
     #[value(name = "ns")]
     Nanoseconds,
-    /// Unix time in any of those units, as decimal text without leading zeros
+    /// Unix time in any of those units, as text of 10, 13, 16 or 19 digits
     Decimal,
-    /// UTC as text, such as 2026-01-31T23:59:59
+    /// UTC as text, such as 2026-01-31T23:59:59 or 2026-01-31 23:59:59
     Iso8601,
 }
 
@@ -55,6 +54,38 @@ impl TimestampFormat {
             }
         }
     }
+
+    /// Returns the parser of a text format. Unlike an integer, text can sort before the cutoff without being older.
+    fn get_text_parser(self) -> Option<TextParser> {
+        match self {
+            Self::Decimal => Some(parse_decimal),
+            Self::Iso8601 => Some(parse_iso8601),
+            _ => None,
+        }
+    }
+}
+
+/// Returns the Unix time in whole seconds with which its argument starts, if it starts with one.
+type TextParser = fn(&[u8]) -> Option<Duration>;
+
+fn parse_decimal(text: &[u8]) -> Option<Duration> {
+    let digit_count = text.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    let seconds = text.get(..10).filter(|_| [10, 13, 16, 19].contains(&digit_count))?;
+    Some(Duration::from_secs(str::from_utf8(seconds).ok()?.parse().ok()?))
+}
+
+fn parse_iso8601(text: &[u8]) -> Option<Duration> {
+    let (time, rest) = text.split_at_checked("2026-01-31T23:59:59".len())?;
+    let time = humantime::parse_rfc3339_weak(str::from_utf8(time).ok()?).ok()?;
+    // An offset such as -08:00 cannot be told from further bytes, so the later of both times counts.
+    let fraction_length = rest.iter().take_while(|byte| b".,0123456789".contains(byte)).count();
+    let offset_hours = match rest[fraction_length..] {
+        [b'-', tens @ b'0'..=b'1', ones @ b'0'..=b'9', ..] => {
+            (tens - b'0') * 10 + (ones - b'0') + 1
+        }
+        _ => 0,
+    };
+    Some(time.duration_since(UNIX_EPOCH).ok()? + Duration::from_hours(offset_hours.into()))
 }
 
 #[derive(Debug, Args)]
@@ -99,7 +130,7 @@ impl Arguments {
     fn trim_keys(self) -> Result<()> {
         let (prefix, grouping) = (self.parse_prefix()?, self.parse_grouping()?);
         let trim_once = |client: &blocking::Client| {
-            client.trim(&prefix, grouping.clone(), self.get_expired_range()).map(print_outcome)
+            self.run_pass(client, &prefix, grouping.clone()).map(print_outcome)
         };
         self.pool.run_with_threads(self.threads.get(), |client| {
             let Some(interval) = self.every else { return Ok(trim_once(client)?) };
@@ -143,9 +174,30 @@ impl Arguments {
         }
     }
 
-    fn get_expired_range(&self) -> Range<Vec<u8>> {
+    /// Returns the number of deleted keys.
+    fn run_pass(
+        &self,
+        client: &blocking::Client,
+        prefix: &[u8],
+        grouping: Grouping,
+    ) -> Result<u64, Error> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let cutoff = now.saturating_sub(self.older_than).max(EARLIEST_TIME);
-        self.timestamp.encode_time(EARLIEST_TIME)..self.timestamp.encode_time(cutoff)
+        let expired = self.timestamp.encode_time(EARLIEST_TIME)..self.timestamp.encode_time(cutoff);
+        let Some(parse_time) = self.timestamp.get_text_parser() else {
+            return client.trim(prefix, grouping, expired);
+        };
+        let mut invalid_count = 0_u64;
+        let result = client.trim_if(prefix, grouping, expired, |rest| {
+            let time = parse_time(rest);
+            invalid_count += u64::from(time.is_none());
+            time.is_some_and(|time| time < cutoff)
+        });
+        if invalid_count > 0 {
+            tracing::warn!(
+                "kept {invalid_count} keys that have no such --timestamp after their group"
+            );
+        }
+        result
     }
 }

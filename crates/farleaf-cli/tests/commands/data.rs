@@ -49,7 +49,7 @@ fn counters_and_batches_change_all_of_their_keys_or_none() {
     let output = create_batch("insert a x increment n -1 get a get b check n -3").expect_success();
     assert_eq!(output, "n\t-3\na\tx\nb\n");
     pool.create_command(&["increment", "a"]).expect_failure(1, "not applied: value is not an");
-    create_batch("delete n check-absent a").expect_failure(1, "operation 2 failed on a");
+    create_batch("delete n check-absent a").expect_failure(1, "operation 2 failed on a: it exists");
     create_batch("delete n increment a 1").expect_failure(1, "not an integer");
     create_batch("delete n put b").expect_failure(2, "lacks an operand");
     create_batch("delete n remove a").expect_failure(2, "unknown operation");
@@ -290,4 +290,36 @@ fn trim_deletes_old_timestamps_in_each_format_and_none_of_a_larger_unit() {
     kill_process(rustix::process::Pid::from_child(&child), Signal::TERM).unwrap();
     assert!(child.wait().unwrap().success());
     assert_eq!(client.count(..), Ok(13));
+}
+
+#[test]
+fn trim_keeps_the_keys_that_only_sort_like_old_timestamps() {
+    let pool = Pool::start(3);
+    let client = pool.connect_client();
+    let format_time = |age_seconds| {
+        let time = SystemTime::now() - Duration::from_secs(age_seconds);
+        humantime::format_rfc3339_seconds(time).to_string().replace('Z', "")
+    };
+    let kept_keys = [
+        "d:7:12".to_owned(),
+        "d:7:15000005001:x".to_owned(),
+        "d:7:1500:name".to_owned(),
+        format!("i:7:{}", format_time(0).replace('T', " ")),
+        format!("i:7:{}.25-08:00", format_time(8 * 3600)),
+        "i:7:2010:total".to_owned(),
+    ];
+    client.put_many(kept_keys.iter().map(|key| (key, ""))).unwrap();
+    // These fill several pages, and surround a kept key.
+    client.put_many((0..1000).map(|index| (format!("d:7:1500000{index:03}:x"), ""))).unwrap();
+    let old_time = format_time(48 * 3600);
+    let old_rests = [old_time.replace('T', " "), format!("{old_time}-08:00")];
+    client.put_many(old_rests.map(|rest| (format!("i:7:{rest}"), ""))).unwrap();
+    for (prefix, format, expected) in [("d:", "decimal", "1000\n"), ("i:", "iso8601", "2\n")] {
+        let mut command = pool.create_command(&["trim", "--prefix", prefix, "--timestamp", format]);
+        command.args(["--group-terminator=:", "--older-than=10min", "--log-level=warn"]);
+        let output = command.output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout), expected, "{format}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("no such --timestamp"));
+    }
+    assert!(client.get_many(&kept_keys).unwrap().iter().all(Option::is_some));
 }

@@ -63,13 +63,22 @@ impl Client {
         grouping: Grouping,
         expired: impl IntoKeyRange,
     ) -> Result<u64, Error> {
-        let mut search = GroupSearch {
-            prefix_length: prefix.as_ref().len(),
-            rest: Some(get_prefix_range(prefix)),
-            grouping,
-            expired: expired.into_key_range(),
-            page_limit: MIN_PAGE_ENTRIES,
-        };
+        self.run_trim(GroupSearch::new(prefix.as_ref(), grouping, expired, None)).await
+    }
+
+    /// As [`Client::trim`], but deletes a key only if `filter` also accepts its rest. Use it if the byte order alone
+    /// cannot tell an old timestamp from other text. It reads every entry in `expired`, so it is slower for large groups.
+    pub async fn trim_if(
+        &self,
+        prefix: impl AsRef<[u8]>,
+        grouping: Grouping,
+        expired: impl IntoKeyRange,
+        mut filter: impl FnMut(&[u8]) -> bool + Send,
+    ) -> Result<u64, Error> {
+        self.run_trim(GroupSearch::new(prefix.as_ref(), grouping, expired, Some(&mut filter))).await
+    }
+
+    async fn run_trim(&self, mut search: GroupSearch<'_>) -> Result<u64, Error> {
         let max_count = MAX_PARALLEL_DELETES.min(self.0.threads.options.engine.max_pending);
         let (mut deletes, mut requests) = (Deletes::start(self)?, Vec::new());
         while let Some(range) = search.rest.clone() {
@@ -86,16 +95,35 @@ impl Client {
     }
 }
 
-/// A scan that skips the rest of the last group of each page.
-struct GroupSearch {
+type Filter<'a> = &'a mut (dyn FnMut(&[u8]) -> bool + Send);
+
+/// A scan that skips the rest of the last group of each page, unless `filter` has to see it.
+struct GroupSearch<'a> {
     prefix_length: usize,
     rest: Option<KeyRange>,
     grouping: Grouping,
     expired: KeyRange,
+    filter: Option<Filter<'a>>,
     page_limit: usize,
 }
 
-impl GroupSearch {
+impl<'a> GroupSearch<'a> {
+    fn new(
+        prefix: &[u8],
+        grouping: Grouping,
+        expired: impl IntoKeyRange,
+        filter: Option<Filter<'a>>,
+    ) -> Self {
+        Self {
+            prefix_length: prefix.len(),
+            rest: Some(get_prefix_range(prefix)),
+            grouping,
+            expired: expired.into_key_range(),
+            filter,
+            page_limit: MIN_PAGE_ENTRIES,
+        }
+    }
+
     /// Advances past the groups in `response`, and adds the deletes of their expired keys to `requests`.
     ///
     /// Range deletes in one leaf run one after another, and deletes of single keys share a commit. So only a
@@ -111,13 +139,18 @@ impl GroupSearch {
             RangeBounds::<[u8]>::contains(&bounds, &key[group.len()..])
         };
         let last_key = entries.get_last_key().filter(|_| !is_last);
-        let last_group = last_key.and_then(find_group);
-        let open_group = last_group.filter(|group| {
+        let is_open = |group: &[u8]| {
             last_key.is_some_and(|key| is_within((Bound::Unbounded, end), key, group))
-        });
+        };
+        let last_group =
+            last_key.and_then(find_group).filter(|group| self.filter.is_none() || !is_open(group));
+        let open_group = last_group.filter(|group| is_open(group));
         for (key, _) in entries.iter() {
             let group = find_group(key).filter(|&group| Some(group) != open_group);
-            if group.is_some_and(|group| is_within((start, end), key, group)) {
+            if let Some(group) = group
+                && is_within((start, end), key, group)
+                && self.filter.as_mut().is_none_or(|filter| filter(&key[group.len()..]))
+            {
                 requests.push(Request::Write(Write::for_delete(Bytes::from_slice(key))));
             }
         }

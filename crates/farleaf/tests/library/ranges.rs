@@ -27,7 +27,8 @@ fn trim_deletes_exactly_the_expired_keys_of_each_group() {
         Vec::from_iter((0..random.usize(..=max_length)).map(|_| [0, 1, 2, 0xff][random.usize(..4)]))
     };
     let mut deleted_count = 0;
-    for round in 0..60 {
+    for round in 0..90 {
+        let (has_filter, filter) = (round >= 60, |rest: &[u8]| rest.last() != Some(&2));
         // With the long start, some bounds exceed the largest key.
         let start = vec![0xff; [0, MAX_KEY_BYTES - 6][usize::from(round % 4 == 3)]];
         let keys =
@@ -45,7 +46,8 @@ fn trim_deletes_exactly_the_expired_keys_of_each_group() {
                 }
                 _ => length,
             };
-            Some(expired.contains(&rest.get(name_length..)?.to_vec()))
+            let rest = rest.get(name_length..)?;
+            Some(expired.contains(&rest.to_vec()) && (!has_filter || filter(rest)))
         };
         let kept = Vec::from_iter(keys.iter().filter(|key| is_expired(key) != Some(true)).cloned());
         let grouping = match round % 3 {
@@ -54,7 +56,11 @@ fn trim_deletes_exactly_the_expired_keys_of_each_group() {
         };
         client.bulk_load(keys.iter().map(|key| (key, ""))).unwrap();
         let expected_count = (keys.len() - kept.len()) as u64;
-        assert_eq!(client.trim(&prefix, grouping, expired), Ok(expected_count), "round {round}");
+        let result = match has_filter {
+            true => client.trim_if(&prefix, grouping, expired, filter),
+            false => client.trim(&prefix, grouping, expired),
+        };
+        assert_eq!(result, Ok(expected_count), "round {round}");
         assert!(collect_entries(client.scan(..)).into_iter().map(|it| it.0).eq(kept));
         client.delete_range(..).unwrap();
         deleted_count += expected_count;
