@@ -32,6 +32,8 @@ const OPERATIONS_PER_SLICE: f64 = 112.0;
 /// After this many slices it polls, even if it is behind.
 const SLICES_PER_TURN: usize = 36;
 const MAX_POLL_SECONDS: f64 = 0.02;
+/// Requests wait for the pace of their links anyway, so a generator sleeps for at least this share of it.
+const BATCH_SHARE_OF_PACE: f64 = 0.04;
 const RETRY_DELAY_SECONDS: f64 = 0.02;
 /// A failure ends a run without a deadline if no write was acknowledged for this long beyond the
 /// write timeout.
@@ -302,7 +304,9 @@ impl<'a> StepRunner<'a> {
             return 0.0;
         }
         let next_time = self.generator.scenario.get_next_time().min(self.event_end);
-        (self.pace.get_wall_time(next_time) - self.now).max(batch_interval)
+        let link_pace = self.trace_start.as_ref().map_or(0.0, |it| it.metrics.pace.as_secs_f64());
+        let min_seconds = batch_interval.max(link_pace * BATCH_SHARE_OF_PACE);
+        (self.pace.get_wall_time(next_time) - self.now).max(min_seconds)
     }
 
     /// Call it before any read of the turn is sent.
