@@ -16,6 +16,8 @@ if the pace is fixed at the 26 ms that 200 workers choose.
 that then wait for the pace. The remaining profile is flat, with no function above 4%, which suggests cold caches and slower processors. The holder of the large depot was not short of processor time. It was in the commit of a
 split for 94 to 100% of each second, so its rate depends on the round trips of the servers that get its new leaves.
 
+A generator now sleeps for at least a 25th of the pace of its links, which is 1 ms on 200 machines and changes nothing on one.
+
 ## Does placement by delay keep the rate through a failover?
 
 In the [last run](cluster-holder-windows.md#the-kill), two or three servers had round trips of 100 ms after the kill, at half of the bytes that others carried. The simulator recovers from that once
@@ -34,7 +36,8 @@ The hosts were calmer than in the last run: the median link had a round trip of 
 | 12M, and a kill in second 18 | 12.0M | 69, 655, 85 | 98,000 | 464 |
 | 20M on the 23 remaining servers | 19.9M | 95, 5,898, 122 | 5.0 million | 466 |
 
-**The failover ended.** The second of the kill completed 10.3M operations and the next 13.0M. The p99 was back after 4 s, and the redundancy after 15 s. No write took 2 s, but about 30 reads took 3 to 4.1 s, with few round trips.
+**The failover ended.** The second of the kill completed 10.3M operations and the next 13.0M. The p99 was back after 4 s, and the redundancy after 15 s. No write took 2 s, but about 30 reads took 3 to 4.1 s. The lookups among them had 200 to 250 round trips.
+While shards are copied, a reader follows a chain of leaves without asking the holder, and it never read an uncached parent again. It now does after every 24 misses, which cut such a lookup from 4.1 to 1.3 s in the simulator.
 
 **One compute machine stalled** in the warm-up of that step. It lost over half of its time to its host for 5 s, and all of its links had 45 to 90 ms. Its waiters revoked its lease, so 22,000 writes had an unknown outcome.
 

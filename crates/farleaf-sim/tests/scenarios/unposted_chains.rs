@@ -6,7 +6,7 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, LOCK_RECOVERY_TIME};
+use farleaf_sim::{Cluster, ClusterOptions, Crash, LOCK_RECOVERY_TIME, ServerId};
 use farleaf_tree::{Bytes, Request};
 
 use crate::support::{
@@ -22,7 +22,16 @@ fn measure_requests(
     seeded_bug: Option<SeededBug>,
     create_request: impl Fn(&Bytes) -> Request,
 ) -> Duration {
-    let mut options = create_options(Some(16), 4);
+    measure_with_options(create_options(Some(16), 4), None, seeded_bug, create_request)
+}
+
+/// As [`measure_requests`], and kills `lost_server` together with the holder.
+fn measure_with_options(
+    mut options: ClusterOptions,
+    lost_server: Option<ServerId>,
+    seeded_bug: Option<SeededBug>,
+    create_request: impl Fn(&Bytes) -> Request,
+) -> Duration {
     options.network.round_trip = Duration::from_millis(20);
     options.network.memory.scratch_slot_bytes = 2 << 20;
     options.network.seeded_bug = seeded_bug;
@@ -41,10 +50,12 @@ fn measure_requests(
     );
     visit_lock_words(&cluster, NodeId(1), |word| word.store(0, Relaxed));
     cluster.kill_host(victim, Crash::Immediate);
+    lost_server.inspect(|&server| cluster.network.kill_server(server));
     let killed_at = cluster.network.get_time();
     let keys = (200..KEY_COUNT).step_by(280).map(create_key);
     execute_all(&mut cluster, worker, keys.map(|key| create_request(&key)));
     let duration = cluster.network.get_time() - killed_at;
+    lost_server.inspect(|&server| cluster.network.restart_server(server));
     cluster.run_for(Duration::from_secs(30));
     let repaired_count = cluster.network.get_event_count("linked_node_repaired");
     assert!(repaired_count >= 128, "repaired_count is {repaired_count}");
@@ -72,6 +83,15 @@ fn requests_to_unposted_leaves_that_are_not_consecutive_nodes_finish_in_2_s() {
         measure_requests(Some(SCATTERED_LEAVES), |key| create_get(key)),
     ];
     assert!(durations.iter().all(|&duration| duration <= LOCK_RECOVERY_TIME), "{durations:?}");
+}
+
+#[test]
+fn lookups_without_a_cached_parent_leave_a_repaired_chain_while_shards_are_copied() {
+    let mut options = create_options(Some(16), 256);
+    (options.server_count, options.engine.cache_bytes) = (5, 0);
+    let (lost_server, bug) = (Some(ServerId(4)), Some(SCATTERED_LEAVES));
+    let duration = measure_with_options(options, lost_server, bug, |key| create_get(key));
+    assert!(duration <= LOCK_RECOVERY_TIME, "{duration:?}");
 }
 
 #[test]

@@ -31,6 +31,8 @@ const DISTANCE_MARGIN: f32 = 0.5;
 const SURROUNDING_SLOTS: usize = 1;
 /// After this many misses, an operation reads whole leaves.
 const MAX_PARTIAL_MISSES: u32 = 3;
+/// An operation on a long chain reads the parent at this interval, since the chain may have got its downlinks.
+const MISSES_PER_PARENT_READ: u32 = 24;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
@@ -310,7 +312,7 @@ pub(super) fn step_left(
     let fresh = operation.fresh_route.take();
     let (is_fresh, read_role) = (fresh.is_some(), read.role);
     let cached = locator.worker.cache.borrow().find_unmarked_route(0, probe);
-    // An uncached parent costs a descent, so it is not read again between two links.
+    // An uncached parent costs a descent, so it is seldom read again between two links.
     let needs_parent = cached.is_some() || !is_fresh && [read.role, role] != [Role::Linked; 2];
     let route = fresh.map(|route| *route).or(cached);
     let route = route.filter(|route| !probe.is_before(&route.low));
@@ -359,7 +361,9 @@ pub(super) fn step_left(
                     plan.post_route(&Route::new(left, floor, copy_bytes(low)), role, position);
                 }
             }
-            if needs_parent && miss_count.is_power_of_two() {
+            if needs_parent && miss_count.is_power_of_two()
+                || miss_count.is_multiple_of(MISSES_PER_PARENT_READ)
+            {
                 plan.request_parent();
             }
         }
