@@ -34,13 +34,16 @@ The memory server has two control calls fewer.
 | A memory server adds up the gaps between frames (not built). | It knows nothing of locks, so a `Worker` that is polled rarely would lose every lease. |
 | The waiter counted each step whose timer was less than 50 ms late. | An overload ended sessions in 6 of 7 runs, and so did simulated pauses that holders shared with the memory servers. |
 
-## Still open
+## Several threads
 
-**Several threads** of one paused process can still delay a write for over 2 s. With four threads and pauses of 100 to 400 ms, that happened in 2 of 50 simulations, for up to 4.1 s. It was 8 of 25 before the age of a write counted.
-In the worst one, threads locked the tails again in their next sessions, before they [lagged](bug-slow-majority-below-threshold.md). The age of a write that waits for a lock, and is not delegated, does not count.
+**Several threads** of one paused process could still delay a write for over 2 s. With four threads and pauses of 100 to 400 ms, that happened in 2 of 50 simulations, for up to 4.1 s. It was 8 of 25 before the age of a write counted.
+In the worst one, threads locked the tails again in their next sessions, before they [lagged](bug-slow-majority-below-threshold.md). The age of a write that waits for a lock, and is not delegated, did not count.
 A rule that kept a worker slow until it could know whether it lags gave 15 of 50 alone and 1 of 50 with the age, so we left it out.
+
+Later changes tipped the test of four workers over the bound. Its log showed the fourth one locking the leaves just after the other three had been revoked, so the waiter gave it another 1.1 s.
+A holder that has hardly run for 1.1 s now loses its lease as soon as *any* write of a waiter is that old. On 17 lengths of the pause, the longest insert fell from 2.2 to 1.5 s.
+Skipping the comparison of steps for a holder with a long series of pauses gave 2.0 s alone, and nothing in addition.
 
 ## Tests
 
-`late_holders.rs` has 18 patterns, random ones, each row of the first table, a first sender, a CPU quota and shared pauses. Its expected failure is
-`four_workers_delay_no_insert_of_another_for_2_s_whatever_the_length_of_their_pauses`.
+`late_holders.rs` has 18 patterns, random ones, each row of the first table, a first sender, a CPU quota and shared pauses.

@@ -45,7 +45,7 @@ That costs something where a third of the servers stall for good: the p99 of the
 A worker with a proxy sent it every write whose holder it did not know. The proxy locks the leaf, which needs a new echo, so it declines the write and keeps the leaf for the retry. It keeps only about 1,000 leaves, so the writes of a
 longer backlog were declined again and again. In the simulator, such a worker completed 4,000 operations per second in an idle pool, with 24,000 declines.
 
-A worker with more than 1,024 pending requests and at most 250 ms of delay now commits those writes itself. 6,000 of them take 0.85 s at 70 ms of delay, instead of 3.5 s.
+A worker with more than 1,024 pending requests and at most 250 ms of delay on its links, and without pauses, now commits those writes itself. 6,000 of them take 0.85 s at 70 ms of delay, instead of 3.5 s.
 
 - **Never using the proxy below 250 ms** let a sequential slow writer keep a near one from its leaf.
 - **A window that does not grow by declines** gained a quarter at 300 ms of delay, and broke the time bound of a write above the watermark. A backlog at such a delay still drains slowly.

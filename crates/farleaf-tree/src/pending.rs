@@ -264,6 +264,13 @@ impl PendingTable {
         Some(self.state.borrow().find(id)?.submitted_at)
     }
 
+    /// Returns whether a write of one key has been pending for more than `age`. It visits every request.
+    pub(crate) fn has_write_older_than(&self, age: Duration) -> bool {
+        let (state, now) = (self.state.borrow(), self.fabric.get_time());
+        let mut requests = state.requests.iter().map(|(_, pending)| pending);
+        requests.any(|it| matches!(it.request, Request::Write(_)) && now - it.submitted_at > age)
+    }
+
     /// Returns the number of requests that were ever added. It wraps around.
     pub(crate) fn get_arrival_count(&self) -> u32 {
         self.state.borrow().arrival_count

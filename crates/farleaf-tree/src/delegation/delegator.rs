@@ -13,7 +13,7 @@ use super::peer::{Delegated, Peer};
 use super::withheld::WithheldWrites;
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
-use crate::delay::MAX_HOLDER_DELAY;
+use crate::delay::{MAX_HOLDER_DELAY, MIN_SLOW_DELAY};
 use crate::key::Probe;
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{
@@ -93,12 +93,13 @@ impl Delegator {
         holders.map(|holder| holder.or(proxy))
     }
 
-    /// Returns the proxy, unless this worker has a backlog and its single commits are short enough.
+    /// Returns the proxy, unless this worker has a backlog and is slow only by a moderate delay of its links.
     #[inline]
     fn get_proxy(&self) -> Option<Destination> {
         let holder = self.worker.proxy.get()?;
         let is_used = self.worker.pending.get_request_count() <= MAX_PROXY_REQUEST_COUNT
-            || self.status.get().peak_delay > MAX_HOLDER_DELAY;
+            || self.status.get().peak_delay > MAX_HOLDER_DELAY
+            || self.worker.delays.get_persistent().pause > MIN_SLOW_DELAY;
         is_used.then_some(Destination { holder, is_redirected: true })
     }
 

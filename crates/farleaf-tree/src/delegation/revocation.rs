@@ -105,17 +105,18 @@ impl HolderMonitor {
                 let wait_time = (lock_time.map(|it| it + report_age))
                     .max(self.delegator.get_wait_time(holder))
                     .max(self.delegator.get_write_age(holder));
+                let timeout = self.get_wait_timeout();
+                let has_slow_link = report.link_delay > MAX_HOLDER_DELAY
+                    && self.has_slow_link(&report, SLOW_FACTOR);
                 // A backlog from before the pauses is no reason for a revocation.
                 let paused_time = find_paused_time(&first, &report).map(|it| it + report_age);
-                let stalled_time = if report.link_delay > MAX_HOLDER_DELAY
-                    && self.has_slow_link(&report, SLOW_FACTOR)
-                {
-                    wait_time
-                } else {
-                    wait_time.min(paused_time)
-                };
-                if stalled_time > Some(self.get_wait_timeout()) {
-                    return stalled_time;
+                let is_paused = paused_time > Some(timeout);
+                if wait_time > Some(timeout) && (has_slow_link || is_paused) {
+                    return wait_time;
+                }
+                // A write that waits for a lock is at no holder, and may have waited for other paused ones.
+                if is_paused && self.worker.pending.has_write_older_than(timeout) {
+                    return paused_time;
                 }
             }
         }
