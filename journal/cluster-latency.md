@@ -42,3 +42,8 @@ While shards are copied, a reader follows a chain of leaves without asking the h
 **One compute machine stalled** in the warm-up of that step. It lost over half of its time to its host for 5 s, and all of its links had 45 to 90 ms. Its waiters revoked its lease, so 22,000 writes had an unknown outcome.
 
 **At 20M only the largest depot fell behind.** Its holder served 400,000 inserts per second at 55% of a core in the first step. Offered 530,000, it handed the tail off, and its successors made 20,000 to 37,000 commits per second for 260,000 inserts.
+
+## Does that hold at the full size?
+
+The target needs 3 billion entries, 60 s, the default build and a final scan, and the code now has overlapping commits of a tail and a cheaper takeover. We run that on 200 and 24 machines, with a kill at 12M.
+The same machines then show, on 300 million entries, whether the redo log and 12 memory servers carry the load. Neither has run with 200 workers.
