@@ -732,7 +732,11 @@ impl PendingTable {
         self.state.borrow_mut().revoke_unsent_commits(|_| true);
         let steps = self.state.borrow().list_ids(|pending| pending.is_step);
         steps.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
-        let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
+        let reruns_increments = self.fabric.has_bug(SeededBug("rerun-uncertain-increments"));
+        let uncertain =
+            self.state.borrow().list_ids(|PendingRequest { request, may_have_applied, .. }| {
+                *may_have_applied && !(reruns_increments && request.is_increment())
+            });
         if !self.fabric.has_bug(SeededBug("rerun-uncertain-writes")) {
             uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         }

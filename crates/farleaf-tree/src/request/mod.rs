@@ -159,10 +159,12 @@ impl Request {
     /// Returns whether release 0.5.0, which may share a pool of format level 3, cannot handle the request.
     #[inline]
     pub(crate) fn needs_level_4(&self) -> bool {
-        matches!(
-            self,
-            Self::Batch(_) | Self::Write(Write { condition: Condition::Increment(_), .. })
-        )
+        matches!(self, Self::Batch(_)) || self.is_increment()
+    }
+
+    #[inline]
+    pub(crate) fn is_increment(&self) -> bool {
+        matches!(self, Self::Write(Write { condition: Condition::Increment(_), .. }))
     }
 
     #[inline]
