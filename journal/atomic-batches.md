@@ -34,7 +34,19 @@ Three alternating runs on 32 cores. [Benchmarks](../docs/benchmarks.md#counters-
 | Nodes for 100,000 events with a second key each, by `MSETNX` and by `SET` | 2,171 and 1,838 |
 
 **The goal of half the rate of two plain writes is missed: it is 27%.** Five writes allow 40%. An intent is almost three times as large as its value, so for two batches in three a
-write must read its whole leaf. The profile of the rest is flat. Keeping the lock of a leaf between the steps of a batch would save three of five lock attempts, and was not tried.
+write must read its whole leaf. The profile of the rest is flat.
+
+Keeping the locks of the leaves between the steps was built, and dropped. It applied to at most eight keys in leaves that nobody holds. The lock of the anchor replaced its pending envelope, which left
+two lock attempts and four commits. A worker then has to write to the anchor before it removes an intent, since the owner may still have that lock.
+
+| `paired-updates` on 3 memory servers and 3 compute servers | Single writes | Kept locks | `uniform-updates` |
+| --- | --- | --- | --- |
+| Verbs per operation | 28.1 | 19.8 | 5.6 |
+| Wire bytes per operation | 8.5 KB | 7.0 KB | 1.4 KB |
+| CPU time per operation at saturation, two runs on a busy machine | 32 and 34 µs | 35 and 34 µs | 4.9 µs, one run |
+
+It saved no measurable CPU time for about 400 lines. One batch in seven fell back to single writes after it had locked and read its leaves, since an envelope did not fit. It also cannot help the batches of the parcel service,
+whose event key is in a tail that has a holder. Smaller envelopes, or fewer than two writes per key, are what is left to try.
 
 **One counter takes 0.88M increments per second from 16 servers, where the goal is 1M.** Its holder is the limit: 98% of the increments wait for an echo, and are evaluated twice.
 Summing the increments of a key in each sender would remove that limit. It was not built, because the cancellation of one increment would make the outcomes of all others in its sum unknown.
@@ -58,4 +70,4 @@ would detect it, but would make a read a write and let the watchers of a key abo
 
 ## Checks
 
-The seeds catch six seeded bugs, the rarest (`range-delete-envelope`) in 2 of 150. 19,288 random commands in pipelines and transactions had the same replies from `serve` and from Valkey 9.
+The seeds catch six seeded bugs of batches, the rarest (`range-delete-envelope`) in 2 of 150, and one that repeats an increment. 19,288 random commands in pipelines and transactions had the same replies from `serve` and from Valkey 9.
