@@ -31,6 +31,7 @@ impl Endpoints for MemoryEndpoints {
         registry.register("busy_threads", help, ConstGauge::new(total_load));
         for (name, help, value) in [
             ("ready", "1 if /ready answers 200", memory.is_ready().into()),
+            ("tls", "1 if every connection is encrypted", self.shared.tls.is_some().into()),
             ("active_threads", "Threads that serve connections", active_count as u64),
             ("epoch", "The epoch of this server, 0 outside a pool", info.epoch.0),
             ("capacity_bytes", "Size of the data region", info.capacity_bytes),

@@ -224,10 +224,13 @@ fn write_servers(formatter: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Re
 
 /// Describes the largest loss that the pool would tolerate, whichever servers it hit.
 fn describe_tolerance(status: &Status) -> String {
+    if status.is_stopped {
+        return "no further loss".to_owned();
+    }
     let worst_zone = status.zones.iter().map(|zone| zone.if_lost).max();
     match status.memory_servers.iter().min_by_key(|member| Reverse(member.if_lost)) {
         Some(member) if member.if_lost != LossEffect::Tolerated => format!(
-            "NOT the loss of every server. If {} is lost, {}",
+            "NOT the loss of {}, after which {}",
             member.address.escape_debug(),
             describe_loss(member.if_lost)
         ),
