@@ -13,3 +13,6 @@ the timeout restarts only for that long. In the simulator, a reader with 2 ms of
 the page has [passed a key that it has seen ahead](bug-sweep-ends-long-scan.md).
 
 **Cost.** One counter per block of a scan. **Tests.** `empty_leaves.rs`.
+
+**Open.** That first test passed by its seed. On 16 seeds the reader with 2 ms of delay overtook 7 times, and otherwise timed out after 200 round trips. It reads among the leaves that are being merged, where about
+40 reads find a frozen or freed leaf and 50 lead to a left link. Each such miss drops its read-ahead. Reading the whole parent after a left link too changed nothing.

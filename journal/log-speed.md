@@ -59,3 +59,13 @@ Since the [commits of a tail overlap](overlapping-commits.md), 20 pinned compute
 
 On the virtual disk the same rate had a p99 of 28 ms for 2 s. For 15 s on 100 million entries, on another host, it had 630 ms. That disk wrote 345 MB/s in 11,800 requests per second, and 500 to 1,000 syncs per second took over 6 ms,
 most of them during a checkpoint. With at least 1 ms between two blocks the figures were 400 ms, 355 MB/s and 11,400 requests.
+
+These are three alternating runs with steps of 4 s on 30 million entries, without LTO. The first of each cell had the quietest host, and in the last of the second row the host withheld a fifth of the CPU time.
+Twelve writers of 32 KiB reached 370 to 475 MB/s on that disk right after each run.
+
+| Insert p50/p99 in ms | 3M | 4.5M | 6M |
+| --- | --- | --- | --- |
+| `61bf19a` | 7.9/23, 12/31, 13/31 | 9.5/24, 15/36, 15/38 | 15/40, 18/47, 35/71 |
+| `00bc2dc` | 7.2/31, 8.0/27, 15/51 | 8.7/37, 10/27, 55/124 | 10/61, 12/40, overload |
+
+So the median has fallen on a quiet host, but the p99 has not, and the aim is missed. Fewer bytes would help most: a checkpoint writes every new leaf a second time, and the first lap of a ring adds its zeros.
