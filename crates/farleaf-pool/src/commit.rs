@@ -1,8 +1,10 @@
 //! The commit of a locked node: its patches go to every secondary replica, and then to the primary.
 //!
-//! The secondary replicas are the backup and, while a shard moves, its [mirror](crate::mirrors). Readers see only the
+//! The secondary replicas are the backup and, while a shard moves, its [mirror](mirrors). Readers see only the
 //! primary, so nobody sees a change that one failure could erase. If the worker dies between the two halves, whoever
 //! takes its lock copies the primary over the secondaries.
+
+mod mirrors;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -11,9 +13,10 @@ use std::task::{Context, Poll};
 use farleaf_fabric::{Link, SeededBug, Ticket};
 use futures::FutureExt;
 
+use self::mirrors::MirrorWrite;
+pub(crate) use self::mirrors::Mirrors;
 use crate::layout::NodeId;
 use crate::lock::Lock;
-use crate::mirrors::MirrorWrite;
 use crate::session::{Patch, Session, wait_for_reply};
 
 /// The posted writes of one change to the secondary replicas.

@@ -12,7 +12,6 @@ mod join;
 mod lock;
 mod lock_list;
 mod mailbox;
-mod mirrors;
 mod progress_report;
 mod read_batch;
 mod recovery;
