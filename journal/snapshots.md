@@ -33,6 +33,8 @@ The two calls use connections of their own. On the link of a session, a suspende
 A snapshot that ends with its lease would be simpler. But each step of `add`, of a readmission and of a drain ends all leases, so no long dump could finish during maintenance. A snapshot therefore has a random id and a
 timeout of its own, and a read names that id. Any worker can read it, so a dump keeps its parallel threads.
 
+A snapshot lives as long as its owner renews it, and all users share one limit of 32. Nothing is reserved for dumps, so idle RESP connections can take all of them. A reserve would need a class of snapshots in the request and in the control call.
+
 A dump whose snapshot has ended could go on with plain reads. That would turn an error into a file that looks consistent and is not. A dump to a file starts again instead, and `--no-snapshot` is explicit.
 
 ## What failed
