@@ -181,8 +181,8 @@ impl Splitter {
         demand: NodeDemand<'_>,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<Option<Child>, NoWritableNode> {
-        let permit_count = match parts[0].node.level {
-            0 => parts.len() - planned.iter().filter(|it| it.permit.is_some()).count(),
+        let permit_count = match parts.first().map(|part| part.node.level) {
+            Some(0) => parts.len() - planned.iter().filter(|it| it.permit.is_some()).count(),
             _ => 0,
         };
         let acquired = self.acquire_nodes(permit_count, parts.len() - planned.len(), demand).await;
