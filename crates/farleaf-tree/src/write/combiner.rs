@@ -28,6 +28,9 @@ use crate::operation::Operation;
 use crate::range_map::PREFETCH_GROUP;
 use crate::structure::{PostedCommit, Structure};
 
+/// The commit of fewer operations does not overlap the next one, which would cost frames and delay an unlock.
+const MIN_OVERLAPPING_COUNT: usize = 16;
+
 /// One use of a leaf by its queue.
 #[derive(Clone, Copy)]
 pub(super) struct Turn {
@@ -266,7 +269,8 @@ impl Combiner {
                 HotRange::count_reachable(state, operations, Operation::get_probe);
             let admitted_count = self.count_admitted(&operations[..reachable_count]);
             let cycle = (admitted_count == operations.len()).then(|| self.cycle_count.get());
-            let may_overlap = cycle.is_none() || later.is_empty() || !watermark.is_active();
+            let may_overlap = operations.len() >= MIN_OVERLAPPING_COUNT
+                && (cycle.is_none() || later.is_empty() || !watermark.is_active());
             if cycle.is_none() {
                 later.splice(..0, operations.drain(admitted_count..));
             }
