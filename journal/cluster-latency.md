@@ -47,3 +47,24 @@ While shards are copied, a reader follows a chain of leaves without asking the h
 
 The target needs 3 billion entries, 60 s, the default build and a final scan, and the code now has overlapping commits of a tail and a cheaper takeover. We run that on 200 and 24 machines, with a kill at 12M.
 The same machines then show, on 300 million entries, whether the redo log and 12 memory servers carry the load. Neither has run with 200 workers.
+
+**It does not.** These are single runs of `3b8b3b6` with LTO and the default settings. The traffic model at 15M had a p99 of 70, 194 and 62 ms on these machines.
+
+| Pool | Offered | Completed | p99 of lookups and inserts, ms | Failed attempts | Bytes per operation |
+| --- | --- | --- | --- | --- | --- |
+| 24 servers, 3 billion entries | 15M for 60 s | 14.96M | 76, 6,554 | About 5.6 million | 472 |
+| The same, and a kill in second 25 | 12M | 9.6M in that second, then at least 11.9M | 78, 1,966 | About 300,000 | |
+| 24 servers with the redo log, 300 million | 15M for 40 s | 15.0M | 195, 7,537 | 4.1 million | 479 |
+| 12 servers, 300 million | 12M for 40 s | 9.9M | 10,500, 18,600 | 14.4 million | 670 |
+
+**The largest depot has no headroom.** Its holder served 400,000 inserts per second at 70 to 85% of a core. From second 11 its links had episodes of 26 to 89 ms, it fell to 200,000 to 260,000, and it lost its lease in second 22.
+The successor stayed at 90% of a core, made 12,000 to 28,000 commits per second for about 300,000 inserts, and never caught up, since the repeated inserts are late. A million writes exceeded their timeout of 10 s.
+Holders were revoked in seconds 12, 18, 22 and 47. This was the first run in which any old write counts against a paused holder, and we cannot exclude that this rule added revocations.
+So the next step is the cost of late inserts, or several holders for one range.
+
+**The failover kept the rate.** The p99 was back after 12 s and the redundancy after 15 s. The slowest operation took 5.4 s.
+
+**With 12 servers the links were full,** at round trips of 60 to 90 ms, and 198 generators stopped.
+
+No judged answer was wrong. Scans of the 3.54 billion entries, and of the 508 million with the redo log, found every acknowledged write.
+The scan of the 12 servers reported 311 missing writes. Our script ran it without `--after`, which it needs after generators have stopped, and 1.25 million writes were unacknowledged. So it is not valid, and that pool is unverified. The pool is gone, so only a new run can exclude a loss.
