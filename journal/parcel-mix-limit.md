@@ -3,6 +3,7 @@
 ## Problem
 
 The goals were twice the rate of 0.5.0 at a p99 of 10 ms, and 80% of that through the async `Client`. **Neither was reached.** The changes below gain 3% through `Worker` and 10% through `Client`.
+The release build of `7465097`, which has other changes too, saturated at 9.6M ops/s against 7.2M for 0.5.0, and its `Client` at 6.6M against 5.1M.
 
 ## The limit
 
