@@ -14,7 +14,6 @@ use farleaf_fabric::{Link, SeededBug, Ticket};
 use futures::FutureExt;
 
 use self::mirrors::MirrorWrite;
-pub(crate) use self::mirrors::Mirrors;
 use crate::layout::NodeId;
 use crate::lock::Lock;
 use crate::session::{Patch, Session, wait_for_reply};

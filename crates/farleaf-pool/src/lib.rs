@@ -12,6 +12,7 @@ mod join;
 mod lock;
 mod lock_list;
 mod mailbox;
+mod mirror_state;
 mod progress_report;
 mod read_batch;
 mod recovery;

@@ -4,47 +4,22 @@
 //! the copy of that group has begun. If it has not, the copy will include the write. Otherwise the write follows the
 //! copy. So a commit waits for a copy only if that of its own group is running.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Link, Purpose, SeededBug, Ticket};
+use farleaf_fabric::{Link, Purpose, SeededBug};
 use farleaf_membership::Mirror;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::LocalBoxFuture;
 
 use crate::layout::NodeId;
+use crate::mirror_state::DeferredWrite;
 use crate::session::{Patch, Session, wait_for_reply};
 
 /// Completes when the mirror has a write, or is certain to get it with its copy.
 pub(crate) type MirrorWrite = LocalBoxFuture<'static, ()>;
-
-/// The mirrors of one session.
-pub(crate) struct Mirrors {
-    /// By shard. It is empty in an epoch without a mirror.
-    by_shard: Vec<Option<Mirror>>,
-    /// By table, in the order of the writes to the backup. A task drains each queue. A lock waits for each
-    /// write, so the locks bound their number.
-    deferred_writes: RefCell<BTreeMap<NodeId, VecDeque<DeferredWrite>>>,
-}
-
-struct DeferredWrite {
-    node: NodeId,
-    /// The offset and the bytes of each patch.
-    patches: Vec<(usize, Vec<u8>)>,
-    /// The read of the announcement, which follows the write to the backup.
-    copy_word: Ticket,
-    /// Takes the write to the mirror, unless none is needed.
-    sender: oneshot::Sender<Option<Ticket>>,
-}
-
-impl Mirrors {
-    pub(crate) fn new(by_shard: Vec<Option<Mirror>>) -> Self {
-        Self { by_shard, deferred_writes: RefCell::default() }
-    }
-}
 
 impl Session {
     #[inline]
