@@ -10,7 +10,8 @@ caught up. In a pool of three, one current server is left.
 A restart that did wait for `/ready` still caused unknown outcomes, because a stop was a crash to the pool.
 
 **Fix.** A server that gets `SIGTERM` sets a bit in the lease table version of every reply. Each session then drains, as before a planned change, and calls `AcceptStop`. The server exits when all
-sessions have done so, and the usual eviction finds no write in flight. A server that is not ready first waits up to 5 s for that, which is the time for the previous server to return.
+sessions have done so, and the usual eviction finds no write in flight. A server first waits up to 5 s for `PermitStop`, which is the time for the previous server to return. The first
+version waited for readiness instead. In a pool of four, a server is ready while another is evicted, although its loss would leave shards without a backup.
 
 | Design | Result |
 | --- | --- |

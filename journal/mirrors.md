@@ -13,7 +13,7 @@ scattered writes. Three modules sized the batches and revoked slow copiers, and 
 | The copier reads the backup, and announces each group there | Chosen. The write of a commit and its read of the announcement are ordered with the copy on one server, so nobody waits for commits in flight. |
 
 A commit thus waits only while its own group is copied. The groups in flight start at one per copier, and double while they take less than 100 ms. With four copiers, a link of 3 MB/s held 1.4 s of copies, and the writer lost
-its lease. So there are two.
+its lease. So there are two, and as many more as the pool completes mirrors in 250 ms. Two alone took 7 s for the small catch-up of 48 shards, at the round trips of 200 workers.
 
 With 64 scattered writes pending and 32 workers, in the simulator:
 
@@ -33,7 +33,9 @@ writes stays: it rolls back and unlocks the locked nodes, and copies nothing els
 After that epoch the two replicas are equal and have no lock, so they can also exchange their roles without a copy. That replaced the exchanges of a primary for a backup, which needed free extents: a zone that returns to a full pool
 regains its primaries in one round.
 
-`add` now takes four epochs for up to 1,024 replicas.
+With 200 workers, each first ran at least one move, so 48 moves ran 479 times, and that epoch took up to 3 s. A worker now runs its share with a random rounding, and the one that ends the last move proposes at once: 0.6 to 1.5 s.
+
+`add` now takes four epochs for up to 1,024 replicas. In a small pool they followed each other so fast that a write waited for all of them, so the sessions get 400 ms between two planned changes.
 
 ## What a returning server has missed
 

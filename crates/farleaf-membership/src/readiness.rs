@@ -35,7 +35,15 @@ impl PartialLease {
         let waits_for_share = self.configuration.is_moving_shards()
             && !self.fabric.has_bug(SeededBug("ready-without-primaries"));
         let links = self.list_links().filter(|it| !(waits_for_share && load.lacks_primaries(it.0)));
-        try_join_all(links.map(|(_, link)| send_call(link, &Call::SetReady))).await?;
+        let declare = async |(member, link)| {
+            let readiness = send_call(link, &Call::SetReady);
+            // Until an evicted server has returned, the loss of another may leave shards without a backup.
+            if self.configuration.evicted_servers.is_empty() || load.can_replace(&[member]) {
+                send_call(link, &Call::PermitStop).await?;
+            }
+            readiness.await
+        };
+        try_join_all(links.map(declare)).await?;
         Ok(true)
     }
 

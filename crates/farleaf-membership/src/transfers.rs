@@ -4,14 +4,14 @@
 //! at once. In the background, a worker takes the copy lock of a whole transfer, completes each of its
 //! groups, and sets its marker. That lock only divides the work: each group has its own.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{LeaseId, Notify};
+use farleaf_fabric::{LeaseId, Notify, Timestamp};
 use farleaf_layout::{GROUP_NODES, NodeId};
 use futures::future::{select_all, try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -40,8 +40,11 @@ const GROUP_CONCURRENCY: usize = 4;
 const GROUP_INTERVAL: Duration = Duration::from_millis(16);
 /// The interval is shorter if all transfers would otherwise take longer than this.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(30);
-/// Mirrors share one target or one source, so the pool fills only this many at a time.
-const MIRROR_COUNT: usize = 2;
+/// Mirrors share one target or one source. So the pool fills only this many at a time, and as many more as it completes
+/// in [`MIRROR_WINDOW`], which bounds the queue of a slow link.
+const MIN_MIRROR_COUNT: usize = 2;
+const MAX_MIRROR_COUNT: usize = 8;
+const MIRROR_WINDOW: Duration = Duration::from_millis(250);
 /// The writes to a group wait while it is copied to a mirror. So the number of groups in flight starts at one, and
 /// doubles up to this limit while they take less than [`MAX_MIRROR_WAIT`].
 const MAX_MIRROR_CONCURRENCY: usize = 16;
@@ -104,6 +107,9 @@ pub(super) struct Transfers {
     /// The urgent and deferred groups that had no copier at the last look.
     unclaimed: RefCell<VecDeque<NodeId>>,
     work_added: Notify,
+    started_at: Timestamp,
+    /// The number of transfers that were complete at the first look.
+    initial_complete_count: OnceCell<usize>,
     pub(super) completed: Notify,
 }
 
@@ -132,6 +138,8 @@ impl Transfers {
             deferred: RefCell::default(),
             unclaimed: RefCell::default(),
             work_added: Notify::default(),
+            started_at: lease.fabric.get_time(),
+            initial_complete_count: OnceCell::new(),
             completed: Notify::default(),
             lease,
         }
@@ -355,19 +363,20 @@ impl Transfers {
     }
 
     /// Learns which transfers are complete, and runs one more unless the pool runs enough of them.
-    /// Returns whether it completed one.
-    pub(super) async fn run_background_step(&self) -> Result<bool, JoinError> {
+    /// Returns whether it completed one. `is_turn` tells that few other workers take a step at the same time.
+    pub(super) async fn run_background_step(&self, is_turn: bool) -> Result<bool, JoinError> {
         let (mut unlocked, locked_count) = self.update_progress().await?;
         let live_count = self.lease_tables.count_live().await?;
         // A configuration with a move or a mirror has no other kind of transfer.
         let first = self.get_transfer(0);
         if first.is_move() {
-            return self.run_moves(live_count).await.map(|()| true);
+            return self.run_moves(live_count, is_turn).await;
         }
         let interval = if first.is_mirror() {
             // All workers choose among the same transfers, so the limit also holds if they choose at the same time.
-            unlocked.truncate(MIRROR_COUNT.saturating_sub(locked_count));
-            MIRROR_INTERVAL * live_count.min(MIRROR_COUNT) as u32
+            let limit = self.get_mirror_limit();
+            unlocked.truncate(limit.saturating_sub(locked_count));
+            MIRROR_INTERVAL * live_count.min(limit) as u32
         } else {
             // All workers share the copies, so that none falls behind with the hot ranges that it holds.
             // The last transfers get no more than the rate of one member each.
@@ -381,21 +390,33 @@ impl Transfers {
         self.run_transfer(index, lock_word, interval).await
     }
 
-    /// Runs twice the share of one of `live_count` leases of the incomplete moves, from a random one on.
-    async fn run_moves(&self, live_count: usize) -> Result<(), JoinError> {
-        let mut indexes: Vec<_> = self.incomplete.borrow().iter().copied().collect();
-        let move_count = indexes.len();
-        if move_count > 0 {
-            indexes.rotate_left(self.lease.fabric.choose_index(move_count));
-            indexes.truncate((2 * move_count).div_ceil(live_count).min(MAX_MOVE_CONCURRENCY));
-        }
+    fn get_mirror_limit(&self) -> usize {
+        let complete_count =
+            self.lease.configuration.transfers.len() - self.incomplete.borrow().len();
+        // A session that has joined late does not count the earlier mirrors.
+        let recent_count =
+            complete_count - self.initial_complete_count.get_or_init(|| complete_count);
+        let elapsed = (self.lease.fabric.get_time() - self.started_at).max(MIRROR_WINDOW);
+        let extra_count = (MIRROR_WINDOW * recent_count as u32).div_duration_f64(elapsed) as usize;
+        (MIN_MIRROR_COUNT + extra_count).min(MAX_MIRROR_COUNT)
+    }
+
+    /// Runs twice the share of one of `live_count` leases of the incomplete moves, from a random one on, and at least
+    /// one if `is_turn`. Returns whether it has run any.
+    async fn run_moves(&self, live_count: usize, is_turn: bool) -> Result<bool, JoinError> {
+        let (fabric, mut indexes) =
+            (&self.lease.fabric, Vec::from_iter(self.incomplete.borrow().clone()));
+        let share = (2 * indexes.len() + fabric.choose_index(live_count)) / live_count;
+        let first = fabric.choose_index(indexes.len().max(1));
+        indexes.rotate_left(first);
+        indexes.truncate(share.clamp(is_turn.into(), MAX_MOVE_CONCURRENCY));
         let run_move = async |index| {
             complete_move(&self.lease, self.get_transfer(index)).await?;
             self.mark_complete(index);
             Ok(())
         };
         let moves = try_join_all(indexes.into_iter().map(run_move));
-        farleaf_fabric::Purpose::Copy.instrument(moves).await.map(drop)
+        farleaf_fabric::Purpose::Copy.instrument(moves).await.map(|moves| !moves.is_empty())
     }
 
     /// Returns the time between two groups of all background copiers together.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Notify, SeededBug};
+use farleaf_fabric::{Notify, SeededBug, Timestamp};
 use futures::FutureExt;
 use futures::future::{Either, join_all, select, try_join4, try_join5};
 
@@ -46,6 +46,8 @@ const READMISSION_DELAY: Duration = Duration::from_millis(1500);
 /// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
 const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
 const MAX_MOVE_WAIT: Duration = Duration::from_secs(8);
+/// The sessions take writes for at least this long between two planned changes, and report their backlogs meanwhile.
+const MIN_SESSION_TIME: Duration = Duration::from_millis(400);
 /// The mean time between two looks at the reports of backlogs, by any workers.
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The mean time between two attempts to declare the members ready, by any workers.
@@ -55,6 +57,7 @@ const MAX_READINESS_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Upkeep {
     lease: Rc<Lease>,
     has_moves: bool,
+    started_at: Timestamp,
     pub(super) transfers: Transfers,
     pub(super) avoidance: Rc<Avoidance>,
     /// The planned change that this worker wants to propose.
@@ -70,6 +73,7 @@ impl Upkeep {
             avoidance: Rc::new(Avoidance::new(lease.clone())),
             drain: Drain::new(lease.clone()),
             has_moves: lease.configuration.has_moves(),
+            started_at: lease.fabric.get_time(),
             lease,
             proposal: RefCell::default(),
             proposal_added: Notify::default(),
@@ -225,17 +229,26 @@ impl Upkeep {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         let has_mirrors = configuration.transfers.iter().any(Transfer::is_mirror);
         let skips_copies = has_mirrors && fabric.has_bug(SeededBug("move-lowers-copy-count"));
+        let (mut is_turn, mut has_worked) = (false, false);
         while !self.transfers.are_complete() && !skips_copies {
-            if !self.transfers.run_background_step().await? && !self.transfers.are_complete() {
+            if self.transfers.run_background_step(std::mem::take(&mut is_turn)).await? {
+                has_worked = true;
+            } else if !self.transfers.are_complete() {
                 let interval = TRANSFER_POLL_INTERVAL + fabric.get_round_trip();
                 self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
+                (is_turn, has_worked) = (true, false);
             }
         }
         if let Some(seal) = &configuration.seal {
+            self.wait_for_sessions().await?;
             self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
             self.propose_unless_proposing(self.lease.prepare_return(seal).await?);
         } else if configuration.has_unfinished_plan() {
-            self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
+            // All writes wait for the end of the moves, so the worker that has run the last one proposes at once.
+            if !(self.has_moves && has_worked) {
+                self.wait_for_sessions().await?;
+                self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
+            }
             if !self.has_moves {
                 self.wait_for_backlogs(MAX_MOVE_WAIT).await?;
             }
@@ -331,6 +344,19 @@ impl Upkeep {
                 return Ok(());
             }
         }
+    }
+
+    /// Waits until this lease has lasted for [`MIN_SESSION_TIME`], if the pool has sessions that can write everywhere.
+    async fn wait_for_sessions(&self) -> Result<(), JoinError> {
+        let (fabric, table) = (&self.lease.fabric, self.transfers.lease_tables.get_table(0).await?);
+        // The sessions of the previous epoch may not have joined yet.
+        if !self.has_moves
+            && self.lease.configuration.has_all_backups()
+            && table.leases.iter().any(|it| it.is_retained)
+        {
+            fabric.sleep(self.started_at + MIN_SESSION_TIME - fabric.get_time()).await;
+        }
+        Ok(())
     }
 
     /// Waits until no worker reports a backlog, for at most `timeout`. Each change adds to

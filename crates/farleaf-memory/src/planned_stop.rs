@@ -9,9 +9,9 @@ use farleaf_fabric::Timestamp;
 
 use crate::memory::Memory;
 
-/// A server that is not ready announces its stop after at most this time. The pool may need it until the
+/// A server announces its stop after this time even if no lease permits that. The pool may need it until the
 /// previous server of a rolling restart has returned.
-const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
+const PERMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A session accepts a stop about 1 s after the announcement, even if its writes have not finished.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A worker takes about this long to start its next session. Without a session for this long, none is expected.
@@ -29,7 +29,7 @@ pub struct PlannedStop {
 impl PlannedStop {
     /// Starts a stop that was requested at `now`.
     pub fn new(now: Timestamp) -> Self {
-        Self { deadline: now + READINESS_TIMEOUT, idle_at: now + JOIN_TIME, is_announced: false }
+        Self { deadline: now + PERMISSION_TIMEOUT, idle_at: now + JOIN_TIME, is_announced: false }
     }
 
     /// Announces the stop when that is due, and returns whether the server of `memory` may stop.
@@ -41,7 +41,7 @@ impl PlannedStop {
         if self.is_announced {
             return is_due || !memory.has_live_lease(|row| !row.accepts_stop);
         }
-        if is_due || memory.is_ready() || !memory.is_formatted() {
+        if is_due || memory.has_live_lease(|row| row.permits_stop) || !memory.is_formatted() {
             memory.announce_stop();
             *self =
                 Self { deadline: now + ACCEPTANCE_TIMEOUT, is_announced: true, ..Self::new(now) };

@@ -3,26 +3,28 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_sim::requests::create_put;
 use farleaf_sim::{
     AtomicShape, Cluster, ClusterOptions, DiskOptions, KeyOrder, Load, OutcomeCounts, ServerId,
 };
 use farleaf_tree::Error;
 
-/// Restarts each of three servers after 3 s, and writes once while it is down. The next one stops after `interval`, or
+/// Restarts each server after 3 s, and writes to every shard while it is down. The next one stops after `interval`, or
 /// else once the last one is ready. Returns the errors.
-fn restart_servers(interval: Option<Duration>) -> Vec<Error> {
-    let mut options = ClusterOptions::default();
+fn restart_servers(server_count: usize, interval: Option<Duration>) -> Vec<Error> {
+    let mut options = ClusterOptions { server_count, ..ClusterOptions::default() };
     options.engine.timeout = Duration::from_millis(1500);
+    (options.engine.max_node_entries, options.engine.opens_all_shards) = (Some(4), true);
     let mut cluster = Cluster::new(1, options);
-    let (worker, mut errors) = (cluster.connect_worker(), Vec::new());
+    let (worker, mut load) =
+        (cluster.connect_worker(), Load::from_inserts(KeyOrder::Random(400), 1, 64));
+    load.run_requests(&mut cluster, 800);
     for server in cluster.get_servers() {
-        Load::from_new_keys(1, 1).run_planned_stop(&mut cluster, server);
+        load.run_planned_stop(&mut cluster, server);
         let image = cluster.network.stop_server(server);
         cluster.run_for(Duration::from_millis(100));
-        let tag = cluster.submit(worker, create_put(b"key", server.get_address().as_bytes()));
-        cluster.run_for(Duration::from_millis(2900));
-        errors.extend(cluster.wait_for_completion(tag).result.err());
+        load.budget = 64;
+        load.run_for(&mut cluster, Duration::from_millis(2900));
+        assert_eq!(cluster.get_pending_count(Some(worker)), 0);
         cluster.network.resume_server(server, image.as_ref());
         match interval {
             Some(interval) => cluster.run_for(interval),
@@ -31,22 +33,24 @@ fn restart_servers(interval: Option<Duration>) -> Vec<Error> {
     }
     cluster.wait_for_recovery();
     cluster.finish();
-    errors
+    load.completions.into_iter().filter_map(|completion| completion.result.err()).collect()
 }
 
 #[test]
 fn a_rolling_restart_that_waits_for_readiness_fails_no_write() {
-    assert_eq!(restart_servers(None), []);
+    assert_eq!(restart_servers(3, None), []);
 }
 
 #[test]
 fn a_rolling_restart_that_leaves_time_for_the_copies_fails_no_write() {
-    assert_eq!(restart_servers(Some(Duration::from_secs(1))), []);
+    assert_eq!(restart_servers(3, Some(Duration::from_secs(1))), []);
 }
 
 #[test]
 fn a_rolling_restart_that_ignores_readiness_fails_no_write() {
-    assert_eq!(restart_servers(Some(Duration::ZERO)), []);
+    for server_count in 3..6 {
+        assert_eq!(restart_servers(server_count, Some(Duration::ZERO)), []);
+    }
 }
 
 /// Restarts every memory server and then every worker in turn, under inserts, increments and batches.

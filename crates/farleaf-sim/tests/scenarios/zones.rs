@@ -17,11 +17,15 @@ fn list_keys() -> impl Iterator<Item = Bytes> {
 }
 
 /// Returns a pool of 6 servers in which every key has the value "old", with a reader and a writer.
-fn create_pool(zone_count: usize, seeded_bug: Option<SeededBug>) -> (Cluster, [HostId; 2]) {
+fn create_pool(
+    seed: u64,
+    zone_count: usize,
+    seeded_bug: Option<SeededBug>,
+) -> (Cluster, [HostId; 2]) {
     let mut options = create_options(Some(4), 10);
     (options.server_count, options.network.zone_count) = (6, zone_count);
     options.network.seeded_bug = seeded_bug;
-    let mut cluster = Cluster::new(1, options);
+    let mut cluster = Cluster::new(seed, options);
     let workers = cluster.connect_workers(3);
     for (index, key) in list_keys().enumerate() {
         cluster.execute(workers[index % 3], create_put(&key, b"old")).unwrap();
@@ -67,7 +71,7 @@ fn count_stale_values(
 #[test]
 fn an_evicted_zone_confirms_no_read_of_its_own_workers() {
     let count_in_zone = |zone, seeded_bug| {
-        let (mut cluster, workers) = create_pool(ZONE_COUNT, seeded_bug);
+        let (mut cluster, workers) = create_pool(1, ZONE_COUNT, seeded_bug);
         cluster.scan_all(workers[0]);
         let deposed = cluster.list_zone_servers(zone);
         count_stale_values(&mut cluster, workers, &deposed).expect("the zone is evicted")
@@ -78,10 +82,10 @@ fn an_evicted_zone_confirms_no_read_of_its_own_workers() {
     );
 }
 
-/// Deposes `zone` at the end of the first batch of moves that separate the zones. Its members then share shards
+/// Deposes `zone` at the end of the first round of moves that separate the zones. Its members then share shards
 /// in their own epoch, and not in the chosen one.
-fn depose_zone_after_moves(zone: usize, seeded_bug: Option<SeededBug>) -> Option<usize> {
-    let (mut cluster, workers) = create_pool(0, seeded_bug);
+fn depose_zone_after_moves(seed: u64, zone: usize, seeded_bug: Option<SeededBug>) -> Option<usize> {
+    let (mut cluster, workers) = create_pool(seed, 0, seeded_bug);
     cluster.restart_in_zones(ZONE_COUNT);
     cluster.scan_all(workers[0]);
     let addresses = cluster.engine_options.memory_servers.clone();
@@ -97,9 +101,12 @@ fn depose_zone_after_moves(zone: usize, seeded_bug: Option<SeededBug>) -> Option
 
 #[test]
 fn members_that_have_shared_a_shard_in_their_epoch_are_not_evicted_together() {
-    (0..ZONE_COUNT).for_each(|zone| assert_eq!(depose_zone_after_moves(zone, None), None));
+    // In some seeds the reader has no session yet when the moves end.
+    let list_cases = || (1..5).flat_map(|seed| (0..ZONE_COUNT).map(move |zone| (seed, zone)));
+    list_cases()
+        .for_each(|(seed, zone)| assert_eq!(depose_zone_after_moves(seed, zone, None), None));
     let bug = Some(SeededBug("evict-any-minority"));
-    assert!((0..ZONE_COUNT).any(|zone| depose_zone_after_moves(zone, bug) > Some(0)));
+    assert!(list_cases().any(|(seed, zone)| depose_zone_after_moves(seed, zone, bug) > Some(0)));
 }
 
 #[test]
