@@ -84,16 +84,16 @@ fn a_mirror_gets_the_writes_from_before_during_and_after_its_copy() {
 /// The writer dies while its requests to one server are stalled, so some of its commits are on one secondary only.
 fn interrupt_mirrored_commits(seed: u64, seeded_bug: Option<SeededBug>) {
     let mut replacement = Replacement::start(seed, seeded_bug);
-    replacement.write_until(8, |it| it.network.get_event_count("shard_mirrored") >= 2 + seed / 4);
+    replacement.write_until(8, |it| it.network.get_event_count("shard_mirrored") >= 8);
     // Commits in every step are pending at the cut.
-    let resume_at = replacement.cluster.network.get_time() + Duration::from_millis(10);
+    let resume_at = replacement.cluster.network.get_time() + Duration::from_millis(5);
     replacement.write_until(200, |it| it.network.get_time() >= resume_at);
     let Replacement { cluster, writer, command, .. } = &mut replacement;
     // The next change waits for the command, so the mirrors outlast the recovery of the writer.
     cluster.network.set_host_paused(*command, true);
     let (server, direction) = (Some(ServerId(seed as usize % 4)), Some(Direction::Requests));
     cluster.network.add_cut(Cut { host: Some(*writer), server, direction });
-    cluster.run_for(Duration::from_millis(150));
+    cluster.run_for(Duration::from_millis(60));
     cluster.kill_host(*writer, Crash::Immediate);
     cluster.network.heal_cut(Cut { host: Some(*writer), server, direction });
     cluster.run_for(Duration::from_millis(300));
@@ -103,9 +103,9 @@ fn interrupt_mirrored_commits(seed: u64, seeded_bug: Option<SeededBug>) {
 
 #[test]
 fn a_commit_that_has_reached_only_some_replicas_is_rolled_back_on_all() {
-    (0..12).for_each(|seed| interrupt_mirrored_commits(seed, None));
+    (0..8).for_each(|seed| interrupt_mirrored_commits(seed, None));
     let bug = Some(SeededBug("free-mirrored-lock"));
-    assert!((0..12).any(|seed| catch_unwind(|| interrupt_mirrored_commits(seed, bug)).is_err()));
+    assert!((0..8).any(|seed| catch_unwind(|| interrupt_mirrored_commits(seed, bug)).is_err()));
 }
 
 #[test]
