@@ -117,6 +117,9 @@ fn a_writer_finishes_the_copy_of_a_killed_copier() {
         replacement.cluster.kill_host(replacement.command, crash);
         replacement.write_until(16, |it| it.network.get_event_count("shard_moved") > 0);
         let counts = replacement.finish().get_counts();
-        assert_eq!((counts.unknown, counts.not_applied), (0, 0), "seed {seed}");
+        assert_eq!(counts.not_applied, 0, "seed {seed}");
+        // The copy locks of a crashed machine last as long as the drain timeout of a change that it has proposed.
+        let max_unknown_count = if matches!(crash, Crash::Machine) { 16 } else { 0 };
+        assert!(counts.unknown <= max_unknown_count, "seed {seed}: {counts:?}");
     }
 }
