@@ -92,7 +92,7 @@ pub enum Call {
     /// Tells a server that has [announced its stop](crate::wire::STOP_BIT) not to wait for the connection's
     /// lease. Answers [`Answer::Done`].
     AcceptStop,
-    /// Lets the server announce a stop at once while the connection's lease is live. Answers [`Answer::Done`].
+    /// As `SetReady`, and lets the server announce a stop at once while that lease is live. Answers [`Answer::Done`].
     PermitStop,
     /// Preserves the present contents of `ranges`, which are byte offsets of whole pages of the data region. Frames
     /// that write to that region then wait for `ConfirmSnapshot`, for a bounded time. Answers [`Answer::Done`]

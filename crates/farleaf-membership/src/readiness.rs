@@ -36,12 +36,10 @@ impl PartialLease {
             && !self.fabric.has_bug(SeededBug("ready-without-primaries"));
         let links = self.list_links().filter(|it| !(waits_for_share && load.lacks_primaries(it.0)));
         let declare = async |(member, link)| {
-            let readiness = send_call(link, &Call::SetReady);
             // Until an evicted server has returned, the loss of another may leave shards without a backup.
-            if self.configuration.evicted_servers.is_empty() || load.can_replace(&[member]) {
-                send_call(link, &Call::PermitStop).await?;
-            }
-            readiness.await
+            let may_stop =
+                self.configuration.evicted_servers.is_empty() || load.can_replace(&[member]);
+            send_call(link, if may_stop { &Call::PermitStop } else { &Call::SetReady }).await
         };
         try_join_all(links.map(declare)).await?;
         Ok(true)
