@@ -172,7 +172,7 @@ impl Scores {
     }
 
     /// As [`Scores::measure_round_trips`], and updates the scores.
-    async fn take_sample(&mut self, lease: &Lease, links: &[&Link]) {
+    async fn take_sample(&mut self, lease: &Lease, links: &[&Link], delayed: &[usize]) {
         let fabric = &*lease.fabric;
         let earlier_verb_count = fabric.get_traffic().verb_count;
         let earlier_bytes: Vec<_> = links.iter().map(|link| link.get_byte_count()).collect();
@@ -207,6 +207,9 @@ impl Scores {
             let has_less_load = 4 * load <= 3 * max_load;
             *score = if is_late[member] && (load <= max_load || ignores_load) {
                 SLOW_SCORE.min(*score + 2)
+            } else if has_less_load && *score > 0 && delayed.contains(&member) {
+                // A delayed member gets no new nodes, which hides its lateness.
+                SLOW_SCORE.min(*score + 1)
             } else if has_less_load && *score > 0 && round_trips[member] > queueing_limit {
                 // Only a late sample completes the score.
                 (SLOW_SCORE - 1).min(*score + 1)
@@ -258,7 +261,7 @@ pub(super) async fn watch_for_slow_members(
             scores.measure_round_trips(lease, &links).await;
             continue;
         }
-        scores.take_sample(lease, &links).await;
+        scores.take_sample(lease, &links, &delayed).await;
         // The busiest link of a holder leads to its own leaves, so it needs the verdict of the others.
         let is_undecided = |member: usize| {
             let count = scores.late_counts[member];
