@@ -48,4 +48,4 @@ Skipping the comparison of steps for a holder with a long series of pauses gave 
 
 `late_holders.rs` has 18 patterns, random ones, each row of the first table, a first sender, a CPU quota and shared pauses.
 
-The bound is still missed after the later change that keeps the lock of a tail for longer: 3 of 30 pause lengths from 100 to 245 ms exceed 2 s, with 2.28 s at 200 ms. Without that change 2 of them do, so known issue B1 stays.
+The bound is still missed after the later change that keeps the lock of a tail for longer: 3 of 30 pause lengths from 100 to 245 ms exceed 2 s, with 2.28 s at 200 ms. Without that change 2 of them do, so known issue B1 stays. With overlaps only for commits of 16 operations, all 150 lengths from 100 to 249 ms passed. We do not know why, so the issue stays listed without a reproducer.

@@ -55,3 +55,10 @@ rebalancing starts while another stale member is left, and no exchange of roles 
 
 An exhaustive model covered the design with stamps and waiting writers, which was not built. Two of its rules remain: read the lock words of the returning server, and zero them only after the copy. The announcement, the flags and the
 epoch of a move are argued in their modules. `scenarios/mirrors.rs` and `scenarios/catch_up.rs` break each rule with a seeded bug.
+
+## On real processes
+
+At 4M operations per second, an `add` and a `drain` failed no operation, and neither did a restart of each zone at 1.5M with the redo log. That restart copied 124 bytes per operation, or about 6.5 GB, where the run wrote about 1 GB.
+The likely cause is that a pool of 3 GB re-replicates most of a zone within the 5 s of its absence, so this run does not show the gain of catching up.
+
+In about 250 restarts under a light load on a busy host, two had a stall of about 1.7 s that failed some hundred RESP commands. One followed the change that starts a catch-up, and the other came with no change. Neither recurred with the same seed, and their cause is unknown.

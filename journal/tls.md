@@ -22,3 +22,8 @@ The first version used `ring`, whose provider rustls has deprecated. `aws-lc-rs`
 Both event loops are edge-triggered, and take a short read as proof that a socket is empty. A TLS stream that buffers plaintext would break that, and the RESP server also compares its sent bytes with those that the kernel has had acknowledged. So `TlsCodec` only converts bytes: each read is decrypted whole, and the send buffers hold records.
 
 The RESP server tells a half-close from a client that has given up by the time between the last input and the end of the stream. With TLS the close is input itself, so every close cancels the pending commands.
+
+## Cost
+
+On 32 cores the parcel mix saturated at 7.2M, 8.1M, 4.1M, 5.3M, 6.9M and 7.1M operations per second with TLS on the links, and at 10.1M to 11.3M without. That is more than the cipher should take for 363 bytes per operation.
+The codec allocates and copies each frame twice in each direction. We have not profiled it, and the unbuffered interface of rustls is the next thing to try.
