@@ -10,7 +10,7 @@ use farleaf_sim::{Campaign, Plan, Summary, run_seed};
 /// A search for a coverage mark or a seeded bug fails after this many seeds.
 const MAX_SEEDS: u64 = 3000;
 const SEEDS_PER_BATCH: u64 = 40;
-const THREAD_COUNT: usize = 2;
+const MAX_THREAD_COUNT: usize = 6;
 
 const PRODUCTION_DIRECTORIES: &[&str] =
     &["../farleaf-membership/src", "../farleaf-pool/src", "../farleaf-tree/src"];
@@ -53,7 +53,8 @@ fn run_seeds(
     seeds: impl Iterator<Item = u64> + Clone + Send + Sync,
     seeded_bug: Option<SeededBug>,
 ) -> Summary {
-    Campaign { seeds, thread_count: THREAD_COUNT, max_failures: 1, seeded_bug }.run()
+    let thread_count = std::thread::available_parallelism().unwrap().get().min(MAX_THREAD_COUNT);
+    Campaign { seeds, thread_count, max_failures: 1, seeded_bug }.run()
 }
 
 #[test]
