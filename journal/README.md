@@ -9,6 +9,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The hand-off of the async client](async-client.md)
 - [Atomic batches and counters](atomic-batches.md)
 - [An independent audit](audit.md)
+- [A backlog that stays in key order](backlog-order.md)
 - [The bounded resources of a lease and of a memory server](bounded-resources.md)
 - [Bulk loads](bulk-loads.md)
 - [Bytes per operation](bytes-per-operation.md)
@@ -16,6 +17,8 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [200 compute machines without lockstep](cluster-flow-control.md)
 - [200 compute machines with a window for each holder](cluster-holder-windows.md)
 - [The latency of 200 compute machines](cluster-latency.md)
+- [Where the time of the other workloads goes](cold-write-cost.md)
+- [How much of a cold leaf a write reads](cold-write-reads.md)
 - [The slowest writes to cold leaves](cold-write-tails.md)
 - [A write to a cold leaf changes one block](cold-writes.md)
 - [Congestion control for full links](congestion.md)
@@ -23,8 +26,10 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Counting and retention](counting.md)
 - [CPU per operation](cpu-per-operation.md)
 - [Crashes in `chaos` and the audit](crash-faults.md)
+- [Direct batches and group commit](direct-batches.md)
 - [Directories: the block of any key](directories.md)
 - [Replies that wait for a redo log](durable-replies.md)
+- [Catching up during the re-replication](early-catch-up.md)
 - [An `FAA` ring instead of delegation](faa-ring.md)
 - [How long a lost memory server stops requests](failover.md)
 - [Limiting what a fault costs](faults.md)
@@ -33,6 +38,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Copying allocation groups](group-copies.md)
 - [A backlog that drains](holder-backlog.md)
 - [The processor time of a holder](holder-cost.md)
+- [The data flow of a holder](holder-data-flow.md)
 - [Hot leaves](hot-leaves.md)
 - [Which worker holds a hot range](hot-range-ownership.md)
 - [Idempotency keys](idempotency-keys.md)
@@ -60,6 +66,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Overlapping the commits of a tail](overlapping-commits.md)
 - [Holding the queueing delay in an overload](overload-control.md)
 - [Overload: slices of reads and commits](overload.md)
+- [A holder on a slow machine](overloaded-holders.md)
 - [A pace for each link, and a holder that skips it](pace.md)
 - [What limits the parcel mix on one machine](parcel-mix-limit.md)
 - [New nodes avoid delayed servers](placement-by-delay.md)
@@ -72,10 +79,13 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Fewer instructions and stalls in reads](read-instructions.md)
 - [The read path](read-path.md)
 - [Recovering from the loss of several memory servers](recovery.md)
+- [A RESP thread polls for the next command](resp-busy-poll.md)
 - [What the RESP interface costs, and what limits its p99](resp-cpu.md)
 - [Fairness between RESP connections](resp-fairness.md)
 - [The RESP server in overload](resp-overload.md)
 - [Ordering and bounding RESP pipelines](resp-pipelines.md)
+- [Where the slowest inserts through RESP spend their time](resp-tail.md)
+- [Users, roles and the slow log of the RESP server](resp-users.md)
 - [Graceful restarts and old images](restarts.md)
 - [Returning empty shards](returning-shards.md)
 - [Design review](review.md)
@@ -94,10 +104,13 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The processor time of a split](split-cost.md)
 - [A verdict after a stopped run](stopped-runs.md)
 - [Checking a live tree](structure-check.md)
+- [Reads of a tail whose commits are irregular](tail-reads.md)
 - [The takeover of a fast tail, and the size of one split](tail-takeover.md)
 - [The TCP driver](tcp-driver.md)
+- [Where the time of the main job goes](time-breakdown.md)
 - [TLS for both kinds of connections](tls.md)
 - [Unresolved commits, and the export of a recovery](unresolved-commits.md)
+- [Where the time of a whole machine goes](whole-machine-profile.md)
 - [How far the other workloads are from the parcel mix](workload-gaps.md)
 - [Surviving the loss of a zone](zones.md)
 
@@ -243,6 +256,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [In a full pool, refused inserts ended the lease of a healthy server](bug-refused-inserts-end-lease.md)
 - [Go-redis and Predis returned the value of another key after a refused `MULTI`](bug-refused-multi-shifts-replies.md)
 - [`add --replace` succeeded without the new server](bug-replace-without-new-server.md)
+- [Replicas that differ after the upgrade of an interrupted move](bug-replicas-differ-after-upgrade.md)
 - [After a pause, an expired write destroyed later acknowledged writes](bug-reply-used-with-earlier-time.md)
 - [Stock clients run a write twice after a lost connection](bug-resent-writes.md)
 - [One thread of `serve` took four times its memory bound](bug-resp-memory-bound.md)

@@ -14,7 +14,7 @@ reached 271 increments per second with 32 clients.
 | Locks only, with all new values in the commit record | 5 | Settling can need more room than the locks took, so a full pool could block a committed batch. |
 | **The anchor is locked first, and its envelope is the commit point. Intents hold both values.** | 5 | Nothing |
 
-The first was designed in detail and checked in an exhaustive model. The last was built, and has no such model. It rests only on linearizable single-key writes, so it is independent
+The first was designed in detail and checked in an exhaustive model. The last was built, and got [its own model](direct-batches.md#why-the-anchor-needs-no-pending-envelope) later. It rests only on linearizable single-key writes, so it is independent
 of how delegation works, and an abort costs the owner one retry. It leaves no trace in a settled key. It pays with two more writes. The rates of the other options were not measured.
 
 An envelope is a value with one flag, and goes to overflow nodes as a whole. An envelope with references inside would save a copy of large values, but every commit would then
@@ -46,7 +46,7 @@ two lock attempts and four commits. A worker then has to write to the anchor bef
 | CPU time per operation at saturation, two runs on a busy machine | 32 and 34 µs | 35 and 34 µs | 4.9 µs, one run |
 
 It saved no measurable CPU time for about 400 lines. One batch in seven fell back to single writes after it had locked and read its leaves, since an envelope did not fit. It also cannot help the batches of the parcel service,
-whose event key is in a tail that has a holder. Smaller envelopes, or fewer than two writes per key, are what is left to try.
+whose event key is in a tail that has a holder. A [later version](direct-batches.md) without tasks and whole leaves did save CPU time.
 
 **One counter takes 0.88M increments per second from 16 servers, where the goal is 1M.** Its holder is the limit: 98% of the increments wait for an echo, and are evaluated twice.
 Summing the increments of a key in each sender would remove that limit. It was not built, because the cancellation of one increment would make the outcomes of all others in its sum unknown.

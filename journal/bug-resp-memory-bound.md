@@ -56,4 +56,8 @@ A sequence of large `MGET`s, pages, `DEL`s and `GET`s added 276 to 310 MiB befor
 **Cost.** Half of the heap is no longer on huge pages. In four alternating pairs of runs on a busy host, the CPU time of `serve` changed by -18, +5, 0 and +12% for `GET`, by -7, +8, +9 and +21% for `SET`, and
 by -15, +41, +6 and +13% for `RANGE`. The RESP figures of the benchmarks are from before this change.
 
+**Only after large buffers.** Purging all the time also caused about 600 page faults per second in a thread of the parcel mix, which never comes near the bound. `serve` now purges every 50 ms, from its main thread, for 2 s after a
+thread has held a quarter of its budget. In three simultaneous pairs of runs on a busy host, a server without any purge had 1 to 12% less CPU time, 480 page faults instead of 5,800 to 10,000, and 80 to 88% of its memory on huge pages instead of 40 to 49%.
+`MIMALLOC_MINIMAL_PURGE_SIZE=2048` kept no more huge pages. The signal leaves out the reservations of running reads, which are far larger than their results.
+
 **Test.** `the_memory_of_a_large_reply_returns_to_the_kernel`. The peak with 1,000 clients varies too much for a test, also for an expected failure.

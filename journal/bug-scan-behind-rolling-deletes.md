@@ -14,5 +14,14 @@ the page has [passed a key that it has seen ahead](bug-sweep-ends-long-scan.md).
 
 **Cost.** One counter per block of a scan. **Tests.** `empty_leaves.rs`.
 
-**Open.** That first test passed by its seed. On 16 seeds the reader with 2 ms of delay overtook 7 times, and otherwise timed out after 200 round trips. It reads among the leaves that are being merged, where about
+**Still too slow.** That first test passed by its seed. On 16 seeds the reader with 2 ms of delay overtook 7 times, and otherwise timed out after 200 round trips. It reads among the leaves that are being merged, where about
 40 reads find a frozen or freed leaf and 50 lead to a left link. Each such miss drops its read-ahead. Reading the whole parent after a left link too changed nothing.
+
+**Third fix.** The page need not overtake the deletes at all. Its search has read an entry ahead of it during the request. Once the page has passed that key without finding any, every earlier key has been absent at
+some moment of the request, and that entry present at another. A scan promises no more, so the page returns that entry. This takes a finite time at any speed of the deletes. The search now starts after 32 round trips, and no
+longer only after an eighth of the timeout.
+
+**What remains.** If the key has an envelope of a batch, or the overflow nodes of its value were reused during the search, there is no value to return. The page then has half a timeout to find another entry, as before.
+
+**Open.** Through `serve`, on a busy machine with 1,000-byte values and 17,000 deletes per second, 13 of 16 `RANGE - + LIMIT 1` still failed after 1.5 s, against 14 of 15 before. With values of up to 400 bytes all succeeded.
+The page must still walk to the entry that its search has found, and a server restarts its timeout only briefly. That is the likely cause, and is not confirmed.

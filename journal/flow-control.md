@@ -102,6 +102,24 @@ cluster the median worker was half idle. That lockstep stays off there follows f
 - **A write limit that follows the peak round trip** feeds itself in an overload, since longer turns lengthen that round trip. It follows the pace instead.
 - **A shorter commit cycle** than the pace saved 4 of 44 ms, and cost 6% more frames.
 
+## Base delays that raise each other
+
+A worker whose smallest window is still late takes that delay for its *base*, and used to aim at 60 ms above it. If the delay was a queue, that worker lengthens it, the next one reaches its smallest window, and so on.
+No worker can tell this from a constant delay, since the others make up for what it gives up. So the steps are now small: above a base, a frame is late after 5 ms and a 16th of the base.
+
+24 simulated workers offered 180,000 operations per second to three links of 12 MB/s for 10 s, on two seeds:
+
+| | Longest round trip of a link in a second, ms | Completed, thousands per second | Bytes per operation | Insert p99, s |
+| --- | --- | --- | --- | --- |
+| 60 ms above the base | 88, 291 | 120, 118 | 293, 295 | 1.4, 2.2 |
+| **5 ms and a 16th** | 102, 149 | 123, 124 | 284, 281 | 0.9, 1.2 |
+
+The second row also has other changes of the write path, so its rate and its bytes are not due to this one. An eighth of the base still reached 179 ms in the unit test's model of one link, where the old rule reaches 215.
+The price is that a constant delay with much jitter gets a smaller window, which was not measured.
+
+**The bytes per operation fall in such an overload,** because reads wait and writes do not. A late read finds its key in a leaf that has left the tail. With 200 workers at about twice their peak, an operation took 329 bytes instead of 387.
+The mix changes too: reads time out, and writes do not.
+
 ## Not done
 
 - **Avoidance stays.** Under stalls it gains little: p99 311 against 332 ms, for 471 against 438 bytes. On the cluster more reads of a backup were repeated than

@@ -42,4 +42,7 @@ The check is a courtesy: a paused program has no lease. Safety comes from the ne
 The server speaks first in the handshake, so it sends its lowest wire version and the number of higher ones. This release has one version, and accepts a peer that has it in its range.
 
 **Tests.** `membership/upgrades.rs` runs the upgrade from level 4 to an assumed level 5 under load, and interrupts a proposer with another `apply` after each verb.
-`tests/migration/test_in_place.py` opens data directories that 0.5.0 has written.
+`tests/migration/test_in_place.py` opens data directories that 0.5.0 has written, also those of a pool that was stopped at each step of an `add` or a `drain`.
+An eighth of the random seeds start at level 3, restart every program, and raise the level during other faults.
+
+The commands for operators stay in `farleaf-membership`. Each is a short loop over its private changes and leases, so a crate of their own would make those public and remove no code.

@@ -85,6 +85,8 @@ progress. An application has such a bound too, so it stays.
 
 ## Open
 
+The first of these has since been [traced and changed](backlog-order.md).
+
 - **Writes that time out come back out of order.** At three times the peak, 16 simulated workers drained at 63,000 to 104,000 inserts per second until the first timeouts, and then at 17,000 to 33,000.
   That run also retried all withheld writes of a stalled holder, where now 512 do. The watermark merges only at the tail, so senders that are all seconds behind it still pay about a commit per insert. The same holds for [writers that are seconds apart](late-commits.md).
 - **An empty pool.** 32 simulated workers had a normal p99 from the third second on, and with cold caches from the second. One run of 8 real workers on five shared cores had 0.8, 1.4 and 1.3 s
@@ -92,3 +94,4 @@ progress. An application has such a bound too, so it stays.
 - **A new holder parks many writes.** In one simulated run of six workers with a handoff during a backlog, 244,000 of 268,000 writes waited for an echo. It is not traced.
   A write waits behind any parked one in its bucket, so parking may sustain itself.
 - **The read window can grow in an overload of the links.** On the second seed above, the round trip of one link rose from 70 to 240 ms while its windows grew from 0.4 to 4 MB.
+  It now [grows less](flow-control.md#base-delays-that-raise-each-other).

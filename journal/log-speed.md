@@ -69,3 +69,50 @@ Twelve writers of 32 KiB reached 370 to 475 MB/s on that disk right after each r
 | `00bc2dc` | 7.2/31, 8.0/27, 15/51 | 8.7/37, 10/27, 55/124 | 10/61, 12/40, overload |
 
 So the median has fallen on a quiet host, but the p99 has not, and the aim is missed. Fewer bytes would help most: a checkpoint writes every new leaf a second time, and the first lap of a ring adds its zeros.
+
+## Measured in one run, the disk is not the limit either
+
+`scripts/measure-log` samples the disk and the threads during each step, and then times 12 writers on the same disk. The conclusion above was wrong for the three hosts of these runs: with idle cores their disks carried far more than the pool needs.
+
+| 12 writers of | MB/s | Syncs per second | p50/p99 in ms |
+| --- | --- | --- | --- |
+| 32 KiB, over ten runs | 500 to 820 | 15,000 to 25,000 | 0.46 to 0.74 / 0.9 to 1.7 |
+| 256 KiB, over the same | 1,460 to 3,090 | 5,600 to 11,800 | 1.0 to 2.1 / 1.7 to 3.7 |
+| 32 KiB, beside 32 busy loops, on a host with other tenants | 189 | 5,800 | 0.84/12 |
+
+The last row is what the benchmark meets, since it keeps every core busy. It includes the waits of the writers for a core.
+
+An insert logs 150 bytes for its two copies, in the simulator at 8M ops/s: 62% in the tails, 35% in new leaves, and the rest in lock words, tables and positions. Padding adds about 15 and checkpoints about 70.
+
+These are single runs without LTO, with `--pin` and 12 memory servers. The cores are those that ran, of the event loops and the log writers.
+
+| Compute servers, log | Rate and time | Insert p50/p99 in ms | Log + pages in MB/s | Cores | Withheld by the host |
+| --- | --- | --- | --- | --- | --- |
+| 20, none | 7M, 3 s | 5.3/9.3 | | 9.4 | 0 |
+| 20, disk | 6M, 3 s, twice | 9.0/44, 9.3/31 | 340 + 115 | 9.1 + 1.4 | 0 to 0.1 |
+| 20, disk | 7M, 10 s | 18/97 | 364 + 175 | 8.4 + 1.3 | 0.4 |
+| 20, disk | 8M, 10 s | 28/98 | 370 + 163 | 7.7 + 1.2 | 0.7 |
+| 26, none | 6M, 3 s | 4.2/121 | | 5.9 | 0.3 |
+| 26, tmpfs | 6M, 3 s | 16/38 | | 5.0 + 0.8 | 0 |
+| 26, disk | 6M, 3 s | 42/86 | 261 + 197 | 4.5 + 1.2 | 0.1 |
+| 20, disk, `573d250` | 6M, 60 s | 16/348 | 283 + 141 | 9.2 + 1.0 | 0.1 |
+| The same | 5M, 60 s | 27/573 | 212 + 115 | 8.7 + 0.8 | 1.4 |
+| The same | 4M, 60 s, twice | 16/3,870 and 58/2,460 | 205 + 105, 157 + 100 | 7.6 + 1.1, 6.1 + 0.9 | 4.0 and 6.6 |
+| The same | 8M, 60 s | Overload at 5.5M | 150 + 100 | 5.8 + 0.7 | 6.1 |
+
+All runs of 60 s fell on a host with busy tenants, so they show the sensitivity and not the best rate. Just before them, that host saturated at 11.6M ops/s without a log. Short steps overstate the p99, since ranges move after each rise of the rate.
+
+| Tried | Result |
+| --- | --- |
+| Write no checkpoint pages at all, as a bound for any saving of bytes | Insert p50 9.6 instead of 9.3 ms at 6M. So a format in which a checkpoint adopts new leaves from the log, which would save 30% of the bytes, was not built. |
+| Pages in a file of their own | 9.5 ms: no gain |
+| LZ4 or Zstandard on the blocks | They save 9 and 13% of the bytes. Not built. |
+| A time slice of 100 µs for the log writer | 9.3 ms: no gain |
+| A real-time writer with 1 ms between blocks | 11.7 ms, with two fifths fewer requests and the same CPU time |
+| Hold each reply until it is durable, instead of a notice | 13.6 ms, and 1.3 cores less in the event loops |
+| Event loops that always yield, never yield or never spin, with 26 compute servers | 35 to 48 ms against 42. The guess had been that two loops on a core stop yielding to each other. |
+| 22 or 24 compute servers without `--pin` | 30 ms at 7M, and an overload |
+| Kept: a checkpoint waits on a condition variable and not in sleeps of 1 ms, writes a dense batch without waking other threads, and a block wakes each event loop once | Those threads waited for 0.2 to 0.9 cores instead of 0.6 to 5. No gain in latency was shown. |
+
+**What stands in the way.** The aim of 8M ops/s at a p99 of 25 ms is missed. The memory servers need about 9 cores with the log, and the other 20 to 23 are full at 8 to 9M even without it. With every core busy a block takes 0.7 to 1 ms, and an insert waits for about nine
+of those, so its median alone exceeds 25 ms at 8M. One of the five steps could go: most answers are written after their commit is durable, and need neither a stamp nor the rest of their frame. That is not built.

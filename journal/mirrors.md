@@ -46,7 +46,7 @@ With 200 workers, each first ran at least one move, so 48 moves ran 479 times, a
 | A flag for each node | Chosen: 5.0 MB in the same run, with all lock words and tables. The removal of a commit mark swaps in 1 instead of 0, so it costs no verb. |
 
 The flags are only on the backup that has replaced the server, whose lock words the copy has zeroed. That drops most rules that stamps need: nothing copies them, no epoch is compared, and the primary has none. The price is that a second
-change of a shard forgets its stale replica. The re-replication is not suspended when the server returns, since that would give a shard two transfers.
+change of a shard forgets its stale replica. At first the re-replication also went on when the server returned, until the [early catch-up](early-catch-up.md).
 
 With real processes, the four servers of a zone first returned one by one, in 20 epochs. The rebalancing after each moved the shards of the next ones, which then needed full copies. Now one change admits all that answer, no
 rebalancing starts while another stale member is left, and no exchange of roles takes a tracked shard.
@@ -61,4 +61,24 @@ epoch of a move are argued in their modules. `scenarios/mirrors.rs` and `scenari
 At 4M operations per second, an `add` and a `drain` failed no operation, and neither did a restart of each zone at 1.5M with the redo log. That restart copied 124 bytes per operation, or about 6.5 GB, where the run wrote about 1 GB.
 The likely cause is that a pool of 3 GB re-replicates most of a zone within the 5 s of its absence, so this run does not show the gain of catching up.
 
-In about 250 restarts under a light load on a busy host, two had a stall of about 1.7 s that failed some hundred RESP commands. One followed the change that starts a catch-up, and the other came with no change. Neither recurred with the same seed, and their cause is unknown.
+In about 250 restarts under a light load on a busy host, two had a stall of about 1.7 s that failed some hundred RESP commands. One followed the change that starts a catch-up, and the other came with no change. Neither recurred with the same seed.
+
+A rolling upgrade at 4M operations per second with the redo log failed no operation, and the slowest took 1.3 s. It restarted 12 servers one by one and raised the level of a pool that 0.5.0 had formatted, in 49 s.
+
+## Those stalls are slow syncs
+
+Two equal pools of five servers ran rolling restarts side by side for 10 minutes on a busy host, with six RESP clients. One had its images on the disk of the host, which compilers shared, and one on tmpfs. A probe synced 4 KiB every 20 ms.
+
+| Images | Restarts | Restarts with failed commands | Longest stall |
+| --- | --- | --- | --- |
+| On the disk | 167 | 1, at the start of a catch-up and just as the probe had its longest sync, of 0.41 s | 1.6 s |
+| On tmpfs | 187 | 0 | 0.95 s |
+
+A change of the epoch is a long sequence of steps, each of which waits for a sync: the ballot, the new leases, and the rollback of the old ones. A round of moves is two such changes without a write in between. In the simulator, with one restart under a light load:
+
+| Time of a sync, ms | 1 | 10 | 20 | 40 |
+| --- | --- | --- | --- | --- |
+| Slowest write without a change, ms | 16 | 205 | 400 | 700 |
+| Slowest write of the restart, ms | 60 | 764 | 1,458 | 3,187 |
+
+So a restart stalls the writes for about 75 syncs, and 25 ms per sync explain 1.7 s. No timeout or backoff is involved. On such a disk any write can take a fifth of that time.

@@ -35,7 +35,7 @@ One tail still saturates at 2.3 to 2.4M inserts/s there, since that limit is the
 The holder of 400,000 inserts/s was 50 to 58% busy on 200 machines, where the median worker was 37%. It fell behind because of this chain and after [handoffs](tail-takeover.md), and not for lack of a core.
 
 Striping needs leaves that are linked while they are empty. Readers rely on one tail whose left link proves which leaves exist and whose newest block a clock predicts. With stripes, a newest-first scan
-would need an upper bound that every holder publishes before its keys, which is one more replicated write per commit. It remains the only way to 3M inserts/s on one tail.
+would need an upper bound that every holder publishes before its keys, which is one more replicated write per commit. One core has [since](holder-data-flow.md) come near 3M inserts/s.
 
 The profile of a holder is flat. Of about 430 ns per insert, splits take 93, the kernel and copies 80, two sorts 66, the evaluation 62, its own inserts 55, passes over the queue 33, and requests and answers 23 each.
 Skipping the first sort for the requests of a busy tail completed 2.09 and 2.18M per second, against 2.17 and 2.18M with it, and was not kept.

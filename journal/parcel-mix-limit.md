@@ -17,7 +17,7 @@ All figures of whole machines are from 32 vCPUs of an EPYC, with 12 memory serve
 | Their time per frame | With 4 cores, a round trip takes 2.3 ms at 7.5M ops/s, against 0.4 to 0.7 ms with 6. Insert p50 is then 19 ms. | It rules out 28 workers at a p99 of 10 ms. |
 | The pace | At 7.5M ops/s it is 2.4 to 2.5 ms, and the p99 of most seconds is 9 to 11 ms. | It sets the p99, and a shorter one is no better. |
 
-These are nanoseconds per operation of 5 workers with 58 depots and 4 memory servers, on a Xeon at 2.2M ops/s, before the changes. The profile of the whole machine was not taken.
+These are nanoseconds per operation of 5 workers with 58 depots and 4 memory servers, on a Xeon at 2.2M ops/s, before the changes. The [profile of the whole machine](whole-machine-profile.md) was taken later.
 
 | Part | ns | Of which |
 | --- | --- | --- |

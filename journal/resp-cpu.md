@@ -55,7 +55,7 @@ The pace matters little, and those servers usually spent under 0.5% of their tim
 ## Clients without pipelines
 
 With 50 such clients, one server thread reached 68,000 `GET`s per second on an idle machine, 8 threads 56,000, and Valkey 70,000. The single thread of the client is probably the limit, and pays for waking a server thread for most commands.
-A busy poll for the next command might remove that cost, but would keep 8 cores busy for the work of one. It is not built, because two runs of one executable differed by half on the only machine that was left.
+A [busy poll](resp-busy-poll.md) for the next command later removed most of that cost.
 
 ## Structure
 

@@ -33,13 +33,21 @@ The two calls use connections of their own. On the link of a session, a suspende
 A snapshot that ends with its lease would be simpler. But each step of `add`, of a readmission and of a drain ends all leases, so no long dump could finish during maintenance. A snapshot therefore has a random id and a
 timeout of its own, and a read names that id. Any worker can read it, so a dump keeps its parallel threads.
 
-A snapshot lives as long as its owner renews it, and all users share one limit of 32. Nothing is reserved for dumps, so idle RESP connections can take all of them. A reserve would need a class of snapshots in the request and in the control call.
+A snapshot lives as long as its owner renews it. At first all users shared one limit of 32, so idle RESP connections, even read-only ones, could take all and make `dump` fail. A limit in each `serve` process would not add up
+over a fleet, and an idle timeout would only shorten the outage. So a snapshot has a priority, which each memory server enforces. RESP snapshots are refused from 24 on. They also end first when the memory is exhausted,
+since each snapshot has its own copies, and the oldest, which is often that of a dump, would otherwise be the largest.
 
 A dump whose snapshot has ended could go on with plain reads. That would turn an error into a file that looks consistent and is not. A dump to a file starts again instead, and `--no-snapshot` is explicit.
 
 ## What failed
 
 - **A full page went on to the next leaf,** and moved its cursor past the rest of the previous one. 8 of the first 300 seeds found the missing keys.
+
+## Stalling servers
+
+A creation takes four rounds, and each waits for the slowest member. With stalls of up to 110 ms on a third of the servers, it can thus exceed a timeout of 400 ms. Of the first 200,000 seeds, 101 have that timeout, such stalls of servers or workers,
+many snapshots and no other permission to time out. We ran 90 of them, and one failed its check of progress for this reason. It is open. The first round could go, but it keeps a silent member from suspending all writes, and a request that waits
+behind another creation of its worker would still time out.
 
 ## Checks
 

@@ -26,4 +26,9 @@ The RESP server tells a half-close from a client that has given up by the time b
 ## Cost
 
 On 32 cores the parcel mix saturated at 7.2M, 8.1M, 4.1M, 5.3M, 6.9M and 7.1M operations per second with TLS on the links, and at 10.1M to 11.3M without. That is more than the cipher should take for 363 bytes per operation.
-The codec allocates and copies each frame twice in each direction. We have not profiled it, and the unbuffered interface of rustls is the next thing to try.
+The codec allocates and copies each frame twice in each direction. 
+A later profile of the memory servers, on a busy machine, had 30% of the samples in `memmove` and 7% in AES. A server now passes its records to one vectored write instead of joining them, a worker writes them into the buffer
+of its request, and the 64 KiB for each receive are no longer zeroed. That gave 7.4M, 8.0M and 7.5M against 7.1M, 7.6M and 7.3M in alternating runs, and 12.1M without TLS in one.
+
+So most of the gap remains. The 12 servers of those runs share 6 cores, which the mix nearly fills without TLS, and we did not measure which side was the limit. rustls copies each sent byte once and each
+received byte twice, in pieces of 4 KiB. Kernel TLS or a record layer of our own would avoid that, and neither was tried.

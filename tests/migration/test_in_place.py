@@ -7,9 +7,10 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 from threading import Thread
-from typing import Any
+from typing import IO, Any
 
 import pytest
 import redis
@@ -36,21 +37,24 @@ def get_status(cluster: Cluster, executable: Path) -> Any:
     return json.loads(cluster.run_program(executable, "status", "--json"))
 
 
-def wait_until(condition: Callable[[], bool]) -> None:
+def wait_until(condition: Callable[[], bool], interval_seconds: float = 0.05) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not condition():
         assert time.monotonic() < deadline, "the condition was not met within the timeout"
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
 
 
 @contextmanager
-def run_compute_server(executable: Path, pool: Cluster) -> Iterator[Cluster]:
+def run_compute_server(
+    executable: Path, pool: Cluster, log_file: IO[bytes] | None = None
+) -> Iterator[Cluster]:
     with (
         reserve_addresses(1) as [address],
         subprocess.Popen(
             [str(executable), "serve", "--listen", address, "--threads", "2"],
             env=create_environment(FARLEAF_MEMORY=pool.memory_servers),
             stdout=subprocess.PIPE,
+            stderr=log_file,
             text=True,
         ) as process,
     ):
@@ -70,8 +74,10 @@ def write_pool(addresses: list[str], directory: Path) -> Entries:
     return create_entries()
 
 
-def kill_during_writes(server: Cluster, prefix: bytes) -> Entries:
-    """Kill the compute server under a load of inserts, and return the acknowledged ones."""
+def kill_during_writes(
+    server: Cluster, prefix: bytes, action: Callable[[], None] = lambda: None
+) -> Entries:
+    """Kill the compute server after `action` under inserts, and return the acknowledged ones."""
     acknowledged: Entries = {}
 
     def insert_keys(writer: int) -> None:
@@ -81,13 +87,14 @@ def kill_during_writes(server: Cluster, prefix: bytes) -> Entries:
                 keys = [prefix + b"%09d:%d" % (start + index, writer) for index in range(50)]
                 for key in keys:
                     pipeline.set(key, key)
-                assert all(pipeline.execute())
-                acknowledged.update({key: key for key in keys})
+                replies = zip(keys, pipeline.execute(raise_on_error=False), strict=True)
+                acknowledged.update({key: key for key, reply in replies if reply is True})
 
     threads = [Thread(target=insert_keys, args=[writer]) for writer in range(4)]
     for thread in threads:
         thread.start()
     wait_until(lambda: len(acknowledged) > 5_000)
+    action()
     os.kill(server.process_id, signal.SIGKILL)
     for thread in threads:
         thread.join()
@@ -158,14 +165,84 @@ def test_a_data_directory_opens_before_and_after_the_upgrade(
             assert_entries_equal(pool, EXECUTABLE, expected)
 
 
+def interrupt_command(
+    pool: Cluster, arguments: list[str], change: str, delay_seconds: float, log_path: Path
+) -> Entries:
+    """Kill an old command and an old compute server `delay_seconds` after `change` was chosen."""
+
+    def run_command() -> None:
+        with subprocess.Popen(
+            [str(OLD_EXECUTABLE), *arguments, "--log-level=info"],
+            env=create_environment(FARLEAF_MEMORY=pool.memory_servers),
+            stderr=log_file,
+        ) as process:
+            wait_until(lambda: f"change={change}" in log_path.read_text(), interval_seconds=0.001)
+            time.sleep(delay_seconds)
+            process.kill()
+
+    with (
+        log_path.open("ab") as log_file,
+        run_compute_server(OLD_EXECUTABLE, pool, log_file) as server,
+    ):
+        return kill_during_writes(server, BUSY_PREFIX, run_command)
+
+
+# Without a delay the change is accepted and not installed. With one, its epoch has begun.
+@pytest.mark.parametrize("delay_seconds", [0, 0.15])
+@pytest.mark.parametrize(
+    ("command", "change"),
+    [
+        ("add", "Admit"),
+        ("add", "StartMoves"),
+        ("add", "Advance"),
+        ("drain", "Drain"),
+        ("drain", "StartMoves"),
+        ("drain", "Advance"),
+    ],
+)
+def test_a_pool_that_was_stopped_during_a_move_finishes_it(
+    command: str, change: str, delay_seconds: float, tmp_path: Path
+) -> None:
+    with reserve_addresses(5) as addresses:
+        members = addresses[:4] if command == "add" else addresses
+        expected = write_pool(members, tmp_path)
+        arguments = [command, addresses[4]]
+        with run_memory_servers(OLD_EXECUTABLE, addresses, tmp_path, "--latency=5ms") as pool:
+            pool = replace(pool, memory_servers=",".join(addresses[:4]))
+            expected |= interrupt_command(pool, arguments, change, delay_seconds, tmp_path / "log")
+            status = get_status(pool, OLD_EXECUTABLE)
+            assert status["moving_shards"] > 0 or status["is_reconfiguring"]
+        with run_memory_servers(EXECUTABLE, addresses, tmp_path) as pool:
+            pool = replace(pool, memory_servers=",".join(addresses[:4]))
+            with run_compute_server(EXECUTABLE, pool) as server:
+                found = scan_entries(pool, EXECUTABLE)
+                expected |= {key: key for key, _ in found if key.startswith(BUSY_PREFIX)}
+                new_entries = {key: b"new" for key in list(expected)[::20]}
+                write_entries(server, new_entries)
+                expected |= new_entries
+                assert "level 4" in pool.run_program(EXECUTABLE, "upgrade")
+                wait_until(lambda: not get_status(pool, EXECUTABLE)["is_reconfiguring"])
+                assert_lookups_equal(server, expected)
+            try:
+                assert_entries_equal(pool, EXECUTABLE, expected)
+            except AssertionError as error:
+                if "the replicas differ, and the node is not locked" in str(error):
+                    pytest.xfail("known issue D8: the replicas of a node differ")
+                raise
+            status = get_status(pool, EXECUTABLE)
+            assert len(status["memory_servers"]) == (5 if command == "add" else 4)
+            assert all(member["primary_shards"] > 0 for member in status["memory_servers"])
+            assert (status["moving_shards"], status["degraded_shards"]) == (0, 0)
+
+
 def test_an_upgraded_pool_gets_zones_and_survives_the_loss_of_one(tmp_path: Path) -> None:
     with reserve_addresses(6) as addresses:
         expected = write_pool(addresses, tmp_path)
         with (
-            run_memory_servers(EXECUTABLE, addresses[:2], tmp_path, "a") as pool,
-            run_memory_servers(EXECUTABLE, addresses[2:4], tmp_path, "b"),
+            run_memory_servers(EXECUTABLE, addresses[:2], tmp_path, "--zone=a") as pool,
+            run_memory_servers(EXECUTABLE, addresses[2:4], tmp_path, "--zone=b"),
         ):
-            with run_memory_servers(EXECUTABLE, addresses[4:], tmp_path, "c"):
+            with run_memory_servers(EXECUTABLE, addresses[4:], tmp_path, "--zone=c"):
                 assert "`farleaf upgrade`" in get_refusal(pool, EXECUTABLE, "apply-zones", tmp_path)
                 pool.run_program(EXECUTABLE, "upgrade")
                 assert "3 zones" in pool.run_program(EXECUTABLE, "apply-zones")

@@ -122,11 +122,15 @@ impl RunArguments {
         let start = self.start.unwrap_or(history_length);
         TimeLimit::new(&self.workload, entry_count)
             .validate_time(start.max(history_length), "--entries and --start")?;
+        let keep = self.keep.or(match &self.workload.mix {
+            Mix::Parcel(mix) if mix.trims_history => {
+                Some(history_length.max((mix.depot_count + 1) as f64 / mix.event_rate))
+            }
+            _ => None,
+        });
         ensure!(
             !self.workload.has_hashed_keys()
-                || (self.keep.is_none()
-                    && self.driver != DriverName::Valkey
-                    && start >= history_length),
+                || (keep.is_none() && self.driver != DriverName::Valkey && start >= history_length),
             "a workload with hashed keys allows no --keep, --driver valkey or --start below {history_length}"
         );
         let has_snapshots =
@@ -135,7 +139,7 @@ impl RunArguments {
             !has_snapshots || self.driver != DriverName::Resp,
             "snapshot_ratio allows no --driver resp"
         );
-        let retention = match (&self.workload.mix, self.keep) {
+        let retention = match (&self.workload.mix, keep) {
             // A shorter retention would take more than 8 range deletes per insert.
             (Mix::Parcel(mix), Some(keep)) if keep * mix.event_rate < mix.depot_count as f64 => {
                 let min = mix.depot_count as f64 / mix.event_rate;

@@ -5,6 +5,7 @@
 
 mod merge;
 mod result;
+mod sampling;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -25,6 +26,7 @@ use crate::plan::Plan;
 use crate::unfinished::UnfinishedWrites;
 use crate::units::{parse_count, parse_duration, parse_event_time};
 use result::{Phase, PhaseResult, ProcessResult};
+use sampling::measure_usage;
 
 pub(crate) use merge::MergeArguments;
 
@@ -140,7 +142,10 @@ impl ProcessArguments {
                 ensure!(!result.records.is_empty(), "the run that began at --start-at is over");
                 break;
             }
-            let mut record = group.execute(Command::Run(step))?;
+            let timed_from = step.wall_start + step.warmup;
+            let mut record = measure_usage(self.process_index, timed_from, || {
+                group.execute(Command::Run(step))
+            })?;
             // Writes that outlast their step invalidate the checks of the next one too.
             record.findings.late_writes += u64::from(is_behind);
             let step_end = step.wall_start + step.get_length();
@@ -202,14 +207,17 @@ impl ProcessArguments {
         };
         result.write_file(&self.output)?;
         let group = GeneratorGroup::start(&setup, token)?;
+        let run_pass = |command| {
+            measure_usage(self.process_index, SystemTime::now(), || group.execute(command))
+        };
         match self.phase {
-            Phase::Load => result.records.push(group.execute(Command::Load)?),
+            Phase::Load => result.records.push(run_pass(Command::Load)?),
             Phase::Run => self.run_steps(&group, &mut result)?,
             Phase::Verify => {
                 steps
                     .into_iter()
                     .try_for_each(|step| group.execute(Command::Skip(step)).map(drop))?;
-                result.records.push(group.execute(Command::Verify)?);
+                result.records.push(run_pass(Command::Verify)?);
             }
         }
         group.close();

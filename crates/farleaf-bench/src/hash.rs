@@ -26,12 +26,6 @@ impl HashStream {
         Self(mix(prefix_hash.wrapping_add(index)))
     }
 
-    /// Returns `other` if `is_replaced`, without a branch or a choice of addresses.
-    #[inline(always)]
-    pub(crate) fn replace_if(self, is_replaced: bool, other: Self) -> Self {
-        Self(if is_replaced { other.0 } else { self.0 })
-    }
-
     /// Returns `h(position)`.
     #[inline]
     pub(crate) fn get_word(self, position: u64) -> u64 {
@@ -42,6 +36,17 @@ impl HashStream {
     #[inline]
     pub(crate) fn get_fraction(self, position: u64) -> f64 {
         (self.get_word(position) >> 11) as i64 as f64 / (1u64 << 53) as f64
+    }
+
+    /// As [`HashStream::get_fraction`], without the conversion of an integer, which AVX2 lacks. Each part of the
+    /// word becomes the mantissa of a number, and their sum is exact.
+    #[inline(always)]
+    pub(crate) fn get_vector_fraction(self, position: u64) -> f64 {
+        const BASES: [f64; 2] = [(1 << 20) as f64, 0.5];
+        let word = self.get_word(position);
+        let high = f64::from_bits(BASES[0].to_bits() | word >> 32);
+        let low = f64::from_bits(BASES[1].to_bits() | (word & u64::from(u32::MAX)) >> 11);
+        (high - (BASES[0] + BASES[1])) + low
     }
 
     /// Returns `length(position)`, in `min..=max`.
@@ -117,6 +122,12 @@ mod tests {
     fn mix_matches_splitmix64() {
         assert_eq!(mix(0), 0xe220_a839_7b1d_cdaf);
         assert_eq!(mix(1_234_567), 6_457_827_717_110_365_317);
+    }
+
+    #[test]
+    fn both_conversions_give_the_same_fraction() {
+        let stream = HashStream::new(1, 2);
+        assert!((0..10_000).all(|it| stream.get_vector_fraction(it) == stream.get_fraction(it)));
     }
 
     #[test]

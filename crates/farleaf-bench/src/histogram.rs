@@ -11,16 +11,25 @@ pub(crate) struct Histogram<const PRECISION: u32> {
 }
 
 impl<const PRECISION: u32> Histogram<PRECISION> {
+    #[inline(always)]
+    fn locate_bucket(value: u64) -> usize {
+        let shift = (value | 1 << PRECISION).ilog2() - PRECISION;
+        ((shift as usize) << PRECISION) + (value >> shift) as usize
+    }
+
     #[inline]
     pub(crate) fn record(&mut self, value: u64) {
-        let shift = (value | 1 << PRECISION).ilog2() - PRECISION;
-        let bucket = ((shift as usize) << PRECISION) + (value >> shift) as usize;
-        if bucket >= self.counts.len() {
-            self.counts.resize(bucket + 1, 0);
-        }
-        self.counts[bucket] += 1;
-        self.sum += value;
-        self.max = self.max.max(value);
+        self.record_values(&[value]);
+    }
+
+    #[inline]
+    pub(crate) fn record_values<T: Copy + Ord + Into<u64>>(&mut self, values: &[T]) {
+        let Some(max) = values.iter().copied().max() else { return };
+        self.max = self.max.max(max.into());
+        self.sum += values.iter().map(|&value| value.into()).sum::<u64>();
+        self.counts.resize(self.counts.len().max(Self::locate_bucket(max.into()) + 1), 0);
+        let counts = &mut self.counts[..];
+        values.iter().for_each(|&value| counts[Self::locate_bucket(value.into())] += 1);
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {

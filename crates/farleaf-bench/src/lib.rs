@@ -35,6 +35,7 @@ pub mod simulation;
 mod trace;
 mod unfinished;
 pub mod units;
+mod usage;
 mod view;
 mod wheel;
 mod workload;

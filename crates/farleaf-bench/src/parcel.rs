@@ -180,11 +180,12 @@ impl Scenario for ParcelScenario {
         let checker = Checker::new(&self.history, depot, view);
         let suspects = checker.find_suspects();
         let check_gap = |gap| checker.check_gap(gap, &suspects);
+        let is_reverse = scan.reverse;
         let mut check = PageCheck::start(scan, page.len(), is_last, check_gap)?;
         let (mut batch, mut group) = (self.batch.borrow_mut(), TickGroup::NONE);
         for start in (0..page.len()).step_by(BATCH_LENGTH) {
             let positions = start..page.len().min(start + BATCH_LENGTH);
-            let indexes = batch.identify_inserts(depot, page, positions);
+            let indexes = batch.identify_inserts(depot, page, positions, is_reverse);
             if checker.are_settled(indexes) && check.add_adjacent_entries(indexes)? {
                 continue;
             }

@@ -10,6 +10,7 @@ use crate::histogram::Histogram;
 use crate::scenario::Kind;
 use crate::trace::TraceRecord;
 use crate::unfinished::StopPoint;
+use crate::usage::ProcessUsage;
 use crate::view::{Problem, Violation};
 
 const MAX_EXAMPLES: usize = 5;
@@ -163,6 +164,9 @@ pub(crate) struct Record {
     pub(crate) counters: Counters,
     /// For each generator, the operations that it committed for others.
     pub(crate) served_counts: Vec<u64>,
+    /// Only a benchmark across machines has them.
+    #[serde(default)]
+    pub(crate) processes: Vec<ProcessUsage>,
 }
 
 impl Record {
@@ -234,6 +238,7 @@ impl Record {
         }
         add_counters(&mut self.counters, other.counters);
         self.served_counts.extend(other.served_counts);
+        self.processes.extend(other.processes);
     }
 }
 

@@ -3,6 +3,7 @@
 mod eviction;
 mod fault;
 mod text;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -19,8 +20,10 @@ use crate::record::{KindRecord, Record};
 use crate::scenario::Kind;
 use crate::search::Measurement;
 use crate::trace::TraceReport;
+use crate::usage::Breakdown;
 use eviction::EvictionReport;
 pub(crate) use fault::{FaultReport, Injection, measure_faults};
+use waits::WaitReport;
 
 pub(crate) type ByKind = BTreeMap<Kind, f64>;
 /// CPU seconds by role.
@@ -43,12 +46,15 @@ pub(crate) struct PassReport {
     pub(crate) entries: u64,
     pub(crate) seconds: f64,
     pub(crate) entries_per_second: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    breakdown: Option<Breakdown>,
 }
 
 impl PassReport {
     pub(crate) fn new(record: &Record) -> Self {
         let (entries, seconds) = (record.entry_count, record.elapsed_seconds);
-        Self { entries, seconds, entries_per_second: entries as f64 / seconds }
+        let breakdown = Breakdown::new(&record.processes);
+        Self { entries, seconds, entries_per_second: entries as f64 / seconds, breakdown }
     }
 }
 
@@ -114,6 +120,10 @@ pub(crate) struct StepReport {
     events: BTreeMap<String, u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     eviction: Option<EvictionReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    waits: Option<WaitReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    breakdown: Option<Breakdown>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) timeline: Vec<SecondReport>,
 }
@@ -277,6 +287,8 @@ impl Report {
             splits_per_second: get_counter("splits") / seconds,
             cpu_seconds,
             cpu_seconds_by_role,
+            waits: WaitReport::new(step, record),
+            breakdown: Breakdown::new(&record.processes),
             cpu_ns_per_op: cpu_seconds * 1e9 / operation_count,
             range_deletes: trims.get_count(),
             range_delete_max_ms: convert_to_ms(trims.get_quantile(1.0)),

@@ -36,7 +36,7 @@ impl Sample {
 /// A figure of one generator in one second. docs/tools/bench.md defines each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Figure {
+pub(crate) enum Figure {
     CpuPercent,
     LagMs,
     WaitingReads,
@@ -157,6 +157,18 @@ impl TraceRecord {
         }
         add_counters(&mut self.events, other.events);
         add_counters(&mut self.wire_bytes, other.wire_bytes);
+    }
+
+    /// Returns the sum of `figure` over the generators.
+    pub(crate) fn get_total(&self, figure: Figure) -> u64 {
+        self.figures.get(&figure).into_iter().flatten().map(|&(value, _)| value).sum()
+    }
+
+    /// Returns the number of frames, and the sums of their send waits and round trips in microseconds.
+    pub(crate) fn get_frame_totals(&self) -> [u64; 3] {
+        let mut total = LinkRecord::default();
+        self.links.values().for_each(|&link| total.merge(link));
+        [total.frame_count, total.send_wait_us, total.round_trip_us]
     }
 
     /// Returns `None` if no generator is a worker.

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 const BUCKET_COUNT: i64 = 256;
 /// Events beyond the wheel wait in groups of this many buckets.
 const GROUP_BUCKETS: i64 = BUCKET_COUNT / 4;
+/// This many groups are in a ring, which is faster than a search. Thousands of slow depots fill them all.
+const GROUP_COUNT: i64 = 1024;
 /// [`Wheel::get_next_time`] inspects this many buckets.
 const LOOKAHEAD_BUCKETS: i64 = 4;
 
@@ -15,13 +17,15 @@ pub(crate) struct Wheel<T> {
     /// The earliest bucket that may hold an event. It also takes the events that precede it.
     current: i64,
     buckets: Vec<Vec<(f64, T)>>,
+    groups: Vec<Vec<(f64, T)>>,
+    /// The groups that were beyond that ring when they got an event.
     distant: BTreeMap<i64, Vec<(f64, T)>>,
 }
 
 impl<T: Copy> Wheel<T> {
     pub(crate) fn new(origin: f64, buckets_per_second: f64) -> Self {
-        let buckets = (0..BUCKET_COUNT).map(|_| Vec::new()).collect();
-        Self { origin, buckets_per_second, current: 0, buckets, distant: BTreeMap::new() }
+        let [buckets, groups] = [BUCKET_COUNT, GROUP_COUNT].map(|it| vec![Vec::new(); it as usize]);
+        Self { origin, buckets_per_second, current: 0, buckets, groups, distant: BTreeMap::new() }
     }
 
     #[inline]
@@ -41,7 +45,12 @@ impl<T: Copy> Wheel<T> {
 
     #[inline(never)]
     fn get_distant_group(&mut self, bucket: i64) -> &mut Vec<(f64, T)> {
-        self.distant.entry(bucket / GROUP_BUCKETS).or_default()
+        match bucket / GROUP_BUCKETS {
+            group if group - self.current / GROUP_BUCKETS < GROUP_COUNT => {
+                &mut self.groups[(group % GROUP_COUNT) as usize]
+            }
+            group => self.distant.entry(group).or_default(),
+        }
     }
 
     /// Moves the events whose time is below `end` to `events`. Returns whether `events` has any.
@@ -53,7 +62,9 @@ impl<T: Copy> Wheel<T> {
             self.current += 1;
             if self.current % GROUP_BUCKETS == 0 {
                 let group = (self.current + BUCKET_COUNT) / GROUP_BUCKETS - 1;
-                for (time, event) in self.distant.remove(&group).unwrap_or_default() {
+                let later = std::mem::take(&mut self.groups[(group % GROUP_COUNT) as usize]);
+                for (time, event) in self.distant.remove(&group).into_iter().flatten().chain(later)
+                {
                     self.push(time, event);
                 }
             }
@@ -92,7 +103,7 @@ mod tests {
 
     #[test]
     fn each_event_is_popped_in_the_interval_of_its_time() {
-        let mut wheel = Wheel::new(5.0, 100.0);
+        let mut wheel = Wheel::new(5.0, 1000.0);
         let get_time = |index| HashStream::new(0, index).get_fraction(0) * 100.0;
         (0..20_000).for_each(|index| wheel.push(get_time(index), index));
         let (mut start, mut popped_count) = (0.0, 0);

@@ -44,6 +44,7 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "late-uploads",
     "long-records",
     "rolling-expiry",
+    "rolling-trim",
     "large-exports",
     "bursting-hub",
     "secondary-key",

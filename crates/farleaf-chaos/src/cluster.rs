@@ -177,6 +177,11 @@ impl Cluster {
         nodes.map(|node| node.is_checkpointing().map(usize::from)).sum()
     }
 
+    /// Returns whether `/ready` of the memory server at `index` answers 200.
+    pub(crate) fn is_memory_server_ready(&self, index: usize) -> Result<bool> {
+        self.memory_servers[index].process.is_ready()
+    }
+
     /// See [`MemoryLauncher::interrupt_start`]. The memory server at `index` has crashed.
     pub(crate) fn interrupt_start(&self, index: usize, byte_count: u64) -> Result<bool> {
         self.memory_launcher.interrupt_start(&self.memory_servers[index].process.image, byte_count)

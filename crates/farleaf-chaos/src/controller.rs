@@ -11,7 +11,7 @@ use crate::Settings;
 use crate::audit::{Auditor, MAX_VIOLATIONS};
 use crate::clock::Clock;
 use crate::cluster::Cluster;
-use crate::faults::{Fault, Phase, Schedule, Step};
+use crate::faults::{Fault, FaultKind, Phase, Schedule, Step};
 use crate::locks::LockSampler;
 use crate::recorder::Recorder;
 use crate::recovery::measure_recovery;
@@ -96,6 +96,7 @@ impl Controller<'_> {
                 }
                 Step::Sleep(duration) => self.sleep_until(self.clock.get_time() + duration)?,
                 Step::WaitForRedundancy => self.wait_for_redundancy(false)?,
+                Step::WaitForReadiness(index) => self.wait_for_readiness(index)?,
                 Step::Reverse => self.cluster.reverse_disruptions()?,
                 Step::Recover { accepts_loss } => {
                     self.auditor.recover_pool(&self.cluster.create_options(), accepts_loss)?;
@@ -147,6 +148,12 @@ impl Controller<'_> {
             self.auditor
                 .report_violation(format!("a write waited more than {lock_bound:?}: {record}"));
         }
+        if matches!(record.kind, FaultKind::RollingRestart | FaultKind::AddDrain)
+            && recovery.early_failure_count > 0
+        {
+            self.auditor
+                .report_violation(format!("a planned change failed an operation: {record}"));
+        }
         if record.kind.is_zone_fault()
             && recovery.max_write_stall.max(recovery.max_read_stall) > *zone_bound
         {
@@ -196,6 +203,19 @@ impl Controller<'_> {
         self.wait_until("the drain finishes", || thread.is_finished())?;
         thread.join().expect("replace_server does not panic")?;
         self.cluster.remove_memory_server(index);
+        Ok(())
+    }
+
+    fn wait_for_readiness(&mut self, index: usize) -> Result<()> {
+        let deadline = self.clock.get_time() + RECOVERY_TIMEOUT;
+        while !self.cluster.is_memory_server_ready(index)? {
+            let now = self.clock.get_time();
+            ensure!(
+                now < deadline,
+                "memory server {index} is not ready after {RECOVERY_TIMEOUT:?}"
+            );
+            self.sleep_until(now + POLL_INTERVAL)?;
+        }
         Ok(())
     }
 

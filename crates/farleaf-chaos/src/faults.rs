@@ -47,8 +47,10 @@ pub enum FaultKind {
     MemoryRestart,
     /// SIGTERM a memory server, and restart it from its image later
     MemoryStop,
-    /// SIGTERM and restart each memory server in turn, waiting only for its port
+    /// SIGTERM and restart each memory server in turn, waiting for its /ready
     RollingRestart,
+    /// The same, waiting only for its port
+    UnreadyRestart,
     /// SIGTERM all memory servers at once, and restart them
     PoolRestart,
     /// A pool restart, after which one memory server is replaced by one with a copy of its image
@@ -184,6 +186,8 @@ pub(crate) enum Step {
     CopyImage(usize),
     Sleep(Duration),
     WaitForRedundancy,
+    /// Waits until `/ready` of a memory server answers 200.
+    WaitForReadiness(usize),
     /// Runs `farleaf recover`.
     Recover {
         accepts_loss: bool,
@@ -249,13 +253,14 @@ impl Schedule {
             MemoryKill => vec![Inject(Kill(memory)), hold],
             MemoryRestart => vec![Inject(Kill(memory))],
             MemoryStop => vec![Inject(Stop(Some(memory_index))), hold],
-            RollingRestart => {
+            RollingRestart | UnreadyRestart => {
                 let mut indexes: Vec<_> = (0..memory_count).collect();
                 random.shuffle(&mut indexes);
-                indexes
-                    .into_iter()
-                    .flat_map(|it| [Inject(Stop(Some(it))), delay.clone(), Reverse])
-                    .collect()
+                let restart_server = |index| {
+                    let wait = (kind == RollingRestart).then_some(WaitForReadiness(index));
+                    [Inject(Stop(Some(index))), delay.clone(), Reverse].into_iter().chain(wait)
+                };
+                indexes.into_iter().flat_map(restart_server).collect()
             }
             PoolRestart => vec![Inject(Stop(None)), hold],
             OldImage => {

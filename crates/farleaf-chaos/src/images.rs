@@ -55,11 +55,21 @@ impl MemoryNode {
         Ok(())
     }
 
+    /// Returns the whole HTTP response for `path`.
+    fn request_path(&self, path: &str) -> Result<String> {
+        let (mut stream, mut text) = (TcpStream::connect(self.metrics_address)?, String::new());
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+        stream.read_to_string(&mut text)?;
+        Ok(text)
+    }
+
+    pub(crate) fn is_ready(&self) -> Result<bool> {
+        Ok(self.request_path("/ready")?.split(' ').nth(1) == Some("200"))
+    }
+
     /// A checkpoint runs while half of the log is used.
     pub(crate) fn is_checkpointing(&self) -> Result<bool> {
-        let (mut stream, mut text) = (TcpStream::connect(self.metrics_address)?, String::new());
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-        stream.read_to_string(&mut text)?;
+        let text = self.request_path("/metrics")?;
         let metrics: HashMap<_, _> = text.lines().filter_map(|it| it.split_once(' ')).collect();
         let get_gauge = |name: &str| -> Result<u64> {
             Ok(metrics

@@ -7,6 +7,9 @@ use farleaf_bench::recovery::{BLOCKED_LATENCY, Span, Throughput, measure_blocked
 use crate::workload::Class;
 
 const WRITE_CLASSES: &[Class] = &[Class::TailInsert, Class::OtherWrite];
+const SINGLE_KEY_CLASSES: &[Class] = &[Class::TailInsert, Class::OtherWrite, Class::Read];
+/// A planned change waits this long for the writes in flight. On an overloaded host that is not enough.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -49,6 +52,8 @@ pub(crate) struct Recovery {
     /// The longest latency of a read, also long after the reads have resumed.
     pub(crate) max_read_stall: Duration,
     pub(crate) unknown_outcome_count: usize,
+    /// The failed operations of a single key, unless one of them was pending for [`DRAIN_TIMEOUT`].
+    pub(crate) early_failure_count: usize,
 }
 
 /// `starts` holds the start of each part of a fault, and `samples` are the survivors' operations
@@ -70,7 +75,10 @@ pub(crate) fn measure_recovery(mut samples: Vec<Sample>, starts: &[Duration]) ->
         |classes| select(classes).map(|it| it.end - it.start).max().unwrap_or_default();
     let successes = samples.iter().filter(|sample| sample.outcome == Outcome::Succeeded);
     let completions = successes.map(|sample| (sample.end, 1));
+    let failures = select(SINGLE_KEY_CLASSES).filter(|it| it.outcome != Outcome::Succeeded);
+    let has_stall = failures.clone().any(|it| it.end - it.start >= DRAIN_TIMEOUT);
     Recovery {
+        early_failure_count: if has_stall { 0 } else { failures.count() },
         writes_resume: measure_longest(WRITE_CLASSES),
         reads_resume: measure_longest(&[Class::Read]),
         tail_inserts_resume: measure_longest(&[Class::TailInsert]),
@@ -116,6 +124,7 @@ mod tests {
             max_write_stall: Duration::from_millis(500),
             max_read_stall: Duration::from_millis(2),
             unknown_outcome_count: 10,
+            early_failure_count: 520,
         };
         assert_eq!(measure_recovery(samples, &[FAULT_START]), expected);
     }

@@ -39,7 +39,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let Arguments { command, log } = Arguments::parse();
     #[cfg(feature = "mimalloc")]
-    allocator::set_purge_delay(&command);
+    allocator::defer_purging();
     panics::abort_on_panic();
     log.install_subscriber(command.get_default_log_level());
     let exit_code = match command.run() {

@@ -48,8 +48,20 @@ pub struct LeaseId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
+/// Which snapshots give way when they are too many or need too much memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotPriority {
+    /// For the clients of a service, which must not keep a dump from running. It leaves room for other snapshots, and
+    /// ends first when their memory is exhausted.
+    Low,
+    /// For dumps and other programs that connect to the pool.
+    Normal,
+}
+
 /// A server keeps at most this many snapshots.
 pub const MAX_SNAPSHOTS: usize = 32;
+/// A snapshot with [`SnapshotPriority::Low`] is refused once a server has this many snapshots.
+pub const MAX_LOW_PRIORITY_SNAPSHOTS: usize = 24;
 /// A snapshot ends after this time without [`Call::RenewSnapshot`].
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -96,8 +108,8 @@ pub enum Call {
     PermitStop,
     /// Preserves the present contents of `ranges`, which are byte offsets of whole pages of the data region. Frames
     /// that write to that region then wait for `ConfirmSnapshot`, for a bounded time. Answers [`Answer::Done`]
-    /// without a wait for the redo log. It is refused if the server has [`MAX_SNAPSHOTS`].
-    StartSnapshot { snapshot: SnapshotId, ranges: Vec<Range<u64>> },
+    /// without a wait for the redo log. It is refused if the server has the most snapshots that `priority` allows.
+    StartSnapshot { snapshot: SnapshotId, priority: SnapshotPriority, ranges: Vec<Range<u64>> },
     /// Resumes the writes. Answers [`Answer::Done`] if none has reached the ranges of `snapshot` since its start.
     ConfirmSnapshot { snapshot: SnapshotId },
     /// Keeps `snapshot` for [`SNAPSHOT_TIMEOUT`]. Answers [`Answer::Done`] if it can still be read.

@@ -9,6 +9,10 @@ use crate::time::Timestamp;
 
 /// A frame is late if it queues for this long. A commit takes several frames in turn.
 const TARGET_DELAY: Duration = Duration::from_millis(60);
+/// Above a base delay, a frame is late after this time and this fraction of the base. That delay may be a queue of
+/// other workers after all. They would then take whatever this worker adds to it for their base, and so on.
+const MIN_BASE_MARGIN: Duration = Duration::from_millis(5);
+const BASE_MARGIN_DIVISOR: u32 = 16;
 /// The window shrinks once for each such period without a prompt frame.
 const LATE_PERIOD: Duration = Duration::from_millis(200);
 /// An unused window returns to this size. The bursts of 200 workers then take 100 ms at 1 Gbit/s.
@@ -36,7 +40,7 @@ impl Default for ReadWindow {
 impl ReadWindow {
     #[inline]
     pub(crate) fn get_limit_bytes(&self) -> usize {
-        self.limit_bytes as usize
+        self.limit_bytes as u32 as usize
     }
 
     /// Returns whether the latest frame was late.
@@ -47,8 +51,7 @@ impl ReadWindow {
     /// Records a reply that had a queueing `delay`, while `used_bytes` of the window were in use.
     pub(crate) fn add_sample(&mut self, used_bytes: usize, delay: Duration, now: Timestamp) {
         self.base_delay = self.base_delay.min(delay);
-        let delay = delay - self.base_delay;
-        if delay < TARGET_DELAY {
+        if delay < self.get_late_delay() {
             self.late_period = None;
             return self.follow_demand(used_bytes as f32, delay);
         }
@@ -61,18 +64,24 @@ impl ReadWindow {
         }
     }
 
+    /// Returns the queueing delay from which a frame is late.
+    fn get_late_delay(&self) -> Duration {
+        TARGET_DELAY.max(self.base_delay + MIN_BASE_MARGIN + self.base_delay / BASE_MARGIN_DIVISOR)
+    }
+
     fn follow_demand(&mut self, used_bytes: f32, delay: Duration) {
-        let factor = TARGET_DELAY.div_duration_f32(delay).min(2.0);
+        let margin = self.get_late_delay() - self.base_delay;
+        let factor = margin.div_duration_f32(delay - self.base_delay).min(2.0);
         let needed_bytes = used_bytes.min(self.limit_bytes) * factor + INCREASE_BYTES;
         let unused_bytes = (self.limit_bytes - INITIAL_BYTES).max(0.0);
         self.limit_bytes = needed_bytes.clamp(self.limit_bytes - unused_bytes / 16.0, MAX_BYTES);
     }
 
     fn shrink_limit(&mut self, delay: Duration) {
+        let factor = TARGET_DELAY.div_duration_f32(delay - self.base_delay).clamp(0.25, 0.75);
         if self.limit_bytes == MIN_BYTES {
-            self.base_delay += delay;
+            self.base_delay = delay;
         }
-        let factor = TARGET_DELAY.div_duration_f32(delay).clamp(0.25, 0.75);
         self.limit_bytes = MIN_BYTES.max(self.limit_bytes * factor);
     }
 }
@@ -113,6 +122,23 @@ mod tests {
         for delay in [40, 61, 100, 600].map(Duration::from_millis) {
             assert_eq!(run_frames(|_, _| delay).pop(), Some((MAX_BYTES as usize, delay)));
         }
+    }
+
+    /// Other verbs fill the link for a while, and half of the workers start only after that.
+    #[test]
+    fn workers_that_take_a_queue_for_a_base_delay_do_not_lengthen_it_much() {
+        let (mut windows, mut now) = ([ReadWindow::default(); 24], Timestamp(0));
+        let mut delay = Duration::ZERO;
+        while now.0 < 20_000_000_000 {
+            let is_early = now.0 < 4_000_000_000;
+            let windows = &mut windows[..if is_early { 12 } else { 24 }];
+            let byte_count: usize = windows.iter().map(ReadWindow::get_limit_bytes).sum();
+            delay = Duration::from_nanos(80 * byte_count as u64)
+                + 65 * MILLISECOND * u32::from(is_early);
+            now = now + 3 * MILLISECOND + delay;
+            windows.iter_mut().for_each(|it| it.add_sample(it.get_limit_bytes(), delay, now));
+        }
+        assert!(delay < TARGET_DELAY * 2, "{delay:?}");
     }
 
     #[test]

@@ -12,6 +12,9 @@ use crate::operation::{
 use crate::violation::ViolationKind;
 use crate::writes::{convert_write, interpret_result};
 
+/// Stands for the value of any idempotency key.
+const RECORD: ValueId = ValueId(0);
+
 /// What the results of a batch show about one key.
 #[derive(Clone, Default)]
 struct KeyTrace {
@@ -46,6 +49,7 @@ impl<K: Ord + Clone + Debug> History<K> {
         (batch, outcome): (&WriteBatch, &BatchOutcome),
         convert_key: impl Fn(&[u8]) -> K,
     ) {
+        self.add_idempotency_keys(batch, &convert_key);
         let Some(traces) = trace_keys(batch, outcome) else {
             let details = format!("{interval:?}: {outcome:?} answers {batch:?}");
             return self.report(ViolationKind::ContradictoryResponse, details);
@@ -73,12 +77,20 @@ impl<K: Ord + Clone + Debug> History<K> {
         (batch, outcome): (&WriteBatch, Outcome),
         convert_key: impl Fn(&[u8]) -> K,
     ) {
+        self.add_idempotency_keys(batch, &convert_key);
         for group in batch.iterate_groups() {
             let (origin, mut effects) = (self.create_batch_origin(), BTreeMap::new());
             for operation in group {
                 if let BatchOperation::Write(write) = operation {
                     let net = effects.entry(&write.key[..]).or_insert(Effect::None);
                     *net = net.combine(convert_write(write).1);
+                } else if let BatchOperation::Once(key) = operation {
+                    let (requirement, effect) = (Requirement::Absent, Effect::Store(RECORD));
+                    // It is stored even if a condition of its group fails.
+                    let origin = self.create_batch_origin();
+                    let write =
+                        Operation::from_write(interval, requirement, effect, outcome, origin);
+                    self.operations.push((convert_key(key), write));
                 }
             }
             self.operations.extend(effects.into_iter().map(|(key, effect)| {
@@ -86,6 +98,21 @@ impl<K: Ord + Clone + Debug> History<K> {
                 let write = Operation::from_write(interval, requirement, effect, outcome, origin);
                 (convert_key(key), write)
             }));
+        }
+    }
+
+    fn add_idempotency_keys(&mut self, batch: &WriteBatch, convert_key: impl Fn(&[u8]) -> K) {
+        let operations = batch.get_operations().iter().filter(|it| is_once(it));
+        self.idempotency_keys.extend(operations.map(|it| convert_key(it.get_key())));
+    }
+
+    /// Replaces the values that were read from idempotency keys with [`RECORD`].
+    pub(crate) fn unify_records(&mut self) {
+        for (key, Operation { requirement, .. }) in &mut self.operations {
+            if matches!(requirement, Requirement::Equals(_)) && self.idempotency_keys.contains(key)
+            {
+                *requirement = Requirement::Equals(RECORD);
+            }
         }
     }
 
@@ -117,6 +144,10 @@ impl<K: Ord + Clone + Debug> History<K> {
     }
 }
 
+fn is_once(operation: &BatchOperation) -> bool {
+    matches!(operation, BatchOperation::Once(_))
+}
+
 /// Returns `None` if `outcome` contradicts itself or `batch`.
 fn trace_keys<'a>(
     batch: &'a WriteBatch,
@@ -128,7 +159,21 @@ fn trace_keys<'a>(
     };
     for group in batch.iterate_groups() {
         let (results, mut undo_log) = (results.split_off(..group.len())?, Vec::new());
-        for (operation, result) in group.iter().zip(results) {
+        if let Some(index) = group.iter().position(is_once) {
+            let trace = traces.entry(&group[index].get_key()[..]).or_default();
+            let is_first_run =
+                matches!(results[index], Ok(Response::Written { existed: false, .. }));
+            let (requirement, effect) = match results[index] {
+                _ if is_first_run => (Requirement::Absent, Effect::Store(RECORD)),
+                Err(Error::InvalidRequest(_)) => (Requirement::Absent, Effect::None),
+                _ => (Requirement::Present, Effect::None),
+            };
+            trace.add_operation(requirement, effect).then_some(())?;
+            if !is_first_run {
+                continue;
+            }
+        }
+        for (operation, result) in group.iter().zip(results).filter(|it| !is_once(it.0)) {
             let (requirement, effect) = match (operation, result) {
                 (BatchOperation::Get(_), Ok(Response::Value(value))) => (
                     Requirement::from_state(value.as_deref().map(ValueId::from_bytes)),

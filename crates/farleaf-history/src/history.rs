@@ -1,10 +1,12 @@
 //! Records operations and splits them by key.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
 
 use rustc_hash::FxHashMap;
 
+use crate::enumerations::Enumerations;
 use crate::linearizability::check_key;
 use crate::operation::{
     Certainty, Condition, Effect, Interval, Operation, Origin, Outcome, Requirement, ValueId,
@@ -34,6 +36,8 @@ pub struct ScanPage<K> {
 pub struct History<K> {
     pub(crate) operations: Vec<(K, Operation)>,
     pub(crate) batch_count: u32,
+    pub(crate) idempotency_keys: BTreeSet<K>,
+    pub(crate) enumerations: Enumerations<K>,
     /// The interval of the creation of each snapshot, by its id.
     snapshots: FxHashMap<u64, Interval>,
     ranges: Vec<RangeOperation<K>>,
@@ -43,7 +47,16 @@ pub struct History<K> {
 impl<K> Default for History<K> {
     fn default() -> Self {
         let (operations, snapshots, ranges, violations) = Default::default();
-        Self { operations, batch_count: 0, snapshots, ranges, violations }
+        let (idempotency_keys, enumerations) = Default::default();
+        Self {
+            operations,
+            batch_count: 0,
+            idempotency_keys,
+            enumerations,
+            snapshots,
+            ranges,
+            violations,
+        }
     }
 }
 
@@ -154,25 +167,31 @@ impl<K: Ord + Clone + Debug> History<K> {
     /// Checks the history, and returns at most one violation per key and 100 in all.
     pub fn find_violations(mut self) -> Vec<Violation> {
         self.operations.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        self.unify_records();
         self.synchronize_batches();
         synchronize_snapshots(&mut self.snapshots, &mut self.operations, &mut self.ranges);
         let mut sweep = RangeSweep::new(&self.ranges);
         let mut operations = Vec::new();
         for group in self.operations.chunk_by(|left, right| left.0 == right.0) {
             if self.violations.len() >= MAX_VIOLATIONS {
-                break;
+                return self.violations;
             }
             let key = &group[0].0;
             operations.clear();
             operations.extend(group.iter().map(|(_, operation)| *operation));
             sweep.add_operations(key, &mut operations);
-            let result = check_repeated_reads(&self.ranges, &operations)
+            let result = self
+                .enumerations
+                .check_key(key, &operations)
+                .and_then(|()| check_repeated_reads(&self.ranges, &operations))
                 .and_then(|()| check_key(&mut operations));
             if let Err(Violation { kind, details }) = result {
                 self.violations
                     .push(Violation { kind, details: format!("key {key:?}: {details}") });
             }
         }
+        self.violations.extend(self.enumerations.list_violations());
+        self.violations.truncate(MAX_VIOLATIONS);
         self.violations
     }
 }

@@ -14,6 +14,8 @@
 //! - An increment is a write that depends on the state. Counters and amounts must stay below 2^40.
 //! - An atomic batch is one operation on each of its keys. Once one of its values has been read, it has
 //!   taken effect on all of them, even if its outcome was unknown.
+//! - An idempotency key is absent for the run of its group that applies, and present for all others.
+//! - An exact count and a complete listing have every key that was present all the time, and none that never was.
 //! - The reads of a snapshot share one moment of its creation.
 //!
 //! Every key starts absent. Time and memory are near-linear in the number of operations and
@@ -33,6 +35,7 @@
 //! ```
 
 mod batches;
+mod enumerations;
 mod history;
 mod linearizability;
 mod operation;

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 
 use farleaf_tree::{Cause, Entries, Error, KeyRange, Request, Response, Write};
 
+use crate::enumerations::Enumerated;
 use crate::history::{History, ScanPage};
 use crate::operation::{
     Condition, Effect, Interval, Operation, Origin, Outcome, Requirement, ValueId,
@@ -57,9 +58,21 @@ impl<K: Ord + Clone + Debug> History<K> {
             _ => (None, request),
         };
         match (request, result) {
-            (Request::Get(_) | Request::Scan { .. } | Request::CreateSnapshot, Err(_)) => {}
-            (Request::CreateSnapshot, Ok(Response::Snapshot(handle))) => {
+            (Request::Get(_) | Request::Scan { .. } | Request::CreateSnapshot(_), Err(_)) => {}
+            (Request::CreateSnapshot(_), Ok(Response::Snapshot(handle))) => {
                 self.record_snapshot(interval, handle.get_id());
+            }
+            (Request::Count { range, .. }, Ok(Response::Count { count, is_exact: true })) => {
+                let result = Enumerated::Count(*count);
+                self.enumerations.add_result(interval, (convert_range(range), 0), result);
+            }
+            (
+                Request::ListKeys { range, cursor, .. },
+                Ok(Response::Keys { keys, cursor: next }),
+            ) => {
+                let result =
+                    Enumerated::Keys(keys.iter().map(|it| convert_key(it.0)).collect(), *next);
+                self.enumerations.add_result(interval, (convert_range(range), *cursor), result);
             }
             (Request::Count { .. } | Request::ListKeys { .. }, _) => {}
             (Request::Get(key), Ok(Response::Value(value))) => {

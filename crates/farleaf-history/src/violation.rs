@@ -18,6 +18,9 @@ pub enum ViolationKind {
     /// Two reads of one key in one snapshot differ.
     #[error("a snapshot has changed")]
     ChangedSnapshot,
+    /// A count or a listing contradicts the keys that were present while it ran.
+    #[error("wrong count or listing")]
+    WrongEnumeration,
     /// A page is unordered, repeats a key, leaves its range or exceeds its limit.
     #[error("malformed scan page")]
     MalformedPage,

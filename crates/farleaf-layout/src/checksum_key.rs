@@ -11,7 +11,6 @@ use std::sync::Arc;
 use polymur_hash::PolymurHash;
 use serde::{Deserialize, Serialize};
 
-pub use self::nh::LEADING_BYTE_MASKS;
 use self::nh::{MAX_INPUT_BYTES, NhKey};
 
 type Secret = [u8; 32];

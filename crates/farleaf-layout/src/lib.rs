@@ -12,7 +12,7 @@ use farleaf_fabric::wire::PACKET_BYTES;
 use farleaf_fabric::{Address, Region};
 use serde::{Deserialize, Serialize};
 
-pub use self::checksum_key::{ChecksumAlgorithm, ChecksumKey, LEADING_BYTE_MASKS};
+pub use self::checksum_key::{ChecksumAlgorithm, ChecksumKey};
 
 /// Size of a node image.
 pub const NODE_BYTES: usize = PACKET_BYTES;

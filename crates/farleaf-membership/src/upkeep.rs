@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{Either, join_all, select, try_join4, try_join5};
 
 use super::acceptor::AcceptorState;
-use super::admission::{CatchUps, check_usable_link, prepare_readmission};
+use super::admission::{CatchUps, check_usable_link, prepare_catch_up, prepare_readmission};
 use super::avoidance::Avoidance;
 use super::change::{Change, Room};
 use super::configuration::{Configuration, EvictedServer, Transfer};
@@ -22,7 +22,7 @@ use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
-use super::metadata::ACCEPTOR_WORD;
+use super::metadata::{ACCEPTOR_WORD, Proposal};
 use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
 use super::slowness::{check_slow_candidate, watch_for_slow_members};
@@ -40,12 +40,14 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
-/// this after the re-replication.
+/// this after the re-replication, or after the eviction for an early catch-up.
 const READMISSION_DELAY: Duration = Duration::from_millis(1500);
 /// A readmission and a round of moves wait at most this long for the workers to clear their backlogs,
 /// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
 const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
 const MAX_MOVE_WAIT: Duration = Duration::from_secs(8);
+/// The copies that an early catch-up has superseded go on if its moves have not begun this long after their proposal.
+const MAX_SUPERSEDED_WAIT: Duration = Duration::from_secs(5);
 /// The sessions take writes for at least this long between two planned changes, and report their backlogs meanwhile.
 const MIN_SESSION_TIME: Duration = Duration::from_millis(400);
 /// The mean time between two looks at the reports of backlogs, by any workers.
@@ -229,16 +231,7 @@ impl Upkeep {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         let has_mirrors = configuration.transfers.iter().any(Transfer::is_mirror);
         let skips_copies = has_mirrors && fabric.has_bug(SeededBug("move-lowers-copy-count"));
-        let (mut is_turn, mut has_worked) = (false, false);
-        while !self.transfers.are_complete() && !skips_copies {
-            if self.transfers.run_background_step(std::mem::take(&mut is_turn)).await? {
-                has_worked = true;
-            } else if !self.transfers.are_complete() {
-                let interval = TRANSFER_POLL_INTERVAL + fabric.get_round_trip();
-                self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
-                (is_turn, has_worked) = (true, false);
-            }
-        }
+        let has_worked = !skips_copies && self.run_transfers(Transfers::permits_next_step).await?;
         if let Some(seal) = &configuration.seal {
             self.wait_for_sessions().await?;
             self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
@@ -255,7 +248,85 @@ impl Upkeep {
             let change = if has_mirrors { Change::StartMoves } else { Change::Advance };
             self.propose_unless_proposing(change);
         }
+        if !self.has_moves && !self.transfers.has_only_mirrors_left() {
+            // The change may wait for scratch slots, whose leases wait for writable shards.
+            fabric.sleep(MAX_SUPERSEDED_WAIT).await;
+            self.run_transfers(Transfers::are_complete).await?;
+        }
         Ok(())
+    }
+
+    /// Does this worker's share of the transfers until `is_done`. Returns whether its last step has completed one.
+    async fn run_transfers(&self, is_done: fn(&Transfers) -> bool) -> Result<bool, JoinError> {
+        let (mut is_turn, mut has_worked) = (false, false);
+        while !is_done(&self.transfers) {
+            if self.transfers.run_background_step(std::mem::take(&mut is_turn)).await? {
+                has_worked = true;
+            } else if !is_done(&self.transfers) {
+                let interval = TRANSFER_POLL_INTERVAL + self.lease.fabric.get_round_trip();
+                self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
+                (is_turn, has_worked) = (true, false);
+            }
+        }
+        Ok(has_worked)
+    }
+
+    /// Probes the stale members while their replicas are being replaced, until this worker has a proposal. It proposes
+    /// an early catch-up once those that have returned make all remaining copies unnecessary.
+    async fn readmit_stale_members(&self, joiner: &Joiner) -> Result<(), JoinError> {
+        let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
+        let wait_for_probe = async || {
+            fabric.sleep(self.started_at + READMISSION_DELAY - fabric.get_time()).await;
+            self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
+            self.wait_for_backlogs(MAX_READMISSION_WAIT).await
+        };
+        let probe = async |(index, evicted): (usize, &EvictedServer)| {
+            configuration.find_stale_member(evicted.incarnation)?;
+            let address = &joiner.locate_evicted(&self.lease, evicted).await;
+            let incarnation = prepare_catch_up(&self.lease, address).await.ok()??;
+            let is_usable = self.check_candidate(index, address).await.ok()?;
+            is_usable.then(|| (evicted.address.clone(), incarnation))
+        };
+        while self.proposal.borrow().is_none()
+            && let Either::Right((result, _)) =
+                select(pin!(self.wait_for_transfers()), pin!(wait_for_probe())).await
+        {
+            result?;
+            let servers = join_all(configuration.evicted_servers.iter().enumerate().map(probe));
+            let servers = servers.await.into_iter().flatten().collect();
+            let change = Change::CatchUp { servers, adds_shards: false, is_early: true };
+            if !self.transfers.has_only_mirrors_left()
+                && Proposal::can_store(&change)
+                && configuration
+                    .apply(&change)
+                    .is_ok_and(|it| self.transfers.are_superseded_in(&it))
+            {
+                fabric.count_event("early_catch_up_proposed");
+                self.propose_unless_proposing(change);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the evicted server at `index`, which runs at `address`, is fast enough and has no veto.
+    async fn check_candidate(&self, index: usize, address: &str) -> Result<bool, JoinError> {
+        let fabric = &self.lease.fabric;
+        // A slow member is better than a pool that would not survive another loss, unless it is
+        // evicted again at once.
+        let accepts_slow = !tolerates_loss(&self.lease.configuration)
+            || fabric.has_bug(SeededBug("readmit-slow-server"));
+        if !accepts_slow && check_slow_candidate(&self.lease, address).await?
+            || !check_usable_link(&self.lease, address).await?
+        {
+            fabric.count_event("slow_server_refused");
+            tracing::debug!(address, "an evicted server is too slow to be admitted");
+            return Ok(false);
+        }
+        let is_vetoed = check_vetoed(&self.lease, index).await?;
+        if is_vetoed {
+            fabric.count_event("readmission_vetoed");
+        }
+        Ok(!is_vetoed)
     }
 
     /// Probes the evicted addresses, once every replica is complete, until this worker has a proposal.
@@ -263,6 +334,9 @@ impl Upkeep {
     async fn readmit_servers(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         let relocation = joiner.agreed_addresses.prepare_relocation(&self.lease).await;
+        if relocation.is_none() && configuration.permits_early_catch_up() {
+            self.readmit_stale_members(joiner).await?;
+        }
         self.wait_for_transfers().await;
         if let Some(change) = relocation {
             self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
@@ -274,25 +348,12 @@ impl Upkeep {
         if !is_urgent {
             fabric.sleep(READMISSION_DELAY).await;
         }
-        // A slow member is better than a pool that would not survive another loss, unless it is
-        // evicted again at once.
-        let accepts_slow =
-            !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
         let catch_ups = CatchUps::default();
         let probe = async |(index, evicted): (usize, &EvictedServer)| {
             let address = &joiner.locate_evicted(&self.lease, evicted).await;
-            if (accepts_slow || !check_slow_candidate(&self.lease, address).await?)
-                && check_usable_link(&self.lease, address).await?
-            {
-                if check_vetoed(&self.lease, index).await? {
-                    fabric.count_event("readmission_vetoed");
-                    return Ok(());
-                }
+            if self.check_candidate(index, address).await? {
                 let change = prepare_readmission(&self.lease, &evicted.address, address).await?;
                 self.propose_unless_proposing(catch_ups.join_change(&self.lease, change).await);
-            } else {
-                fabric.count_event("slow_server_refused");
-                tracing::debug!(address, "an evicted server is too slow to be admitted");
             }
             Ok::<_, AdminError>(())
         };

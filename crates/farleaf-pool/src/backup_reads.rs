@@ -82,7 +82,7 @@ impl BackupRead {
         fabric.count_event("backup_read_repeated");
         session.record_dirty_group(self.node.get_table(), after);
         let _purpose = Purpose::Misdirected.enter();
-        Some(session.read_from_primary(self.node, self.offset, self.length))
+        Some(session.read_from_primary(self.node, (self.offset, self.length), false))
     }
 }
 

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use crate::layout::NodeId;
 
-/// Shorter reads are seldom covered, and cost less than the search.
+/// Shorter reads are seldom covered unless their node is hot, and cost less than the search.
 pub(crate) const MIN_SHARED_BYTES: usize = 512;
 
 /// The large reads of one link that the driver has not taken yet.

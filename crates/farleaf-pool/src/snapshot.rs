@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::sync::OnceLock;
 use std::task::Poll;
 
-use farleaf_fabric::control::{Answer, Call, Refusal};
+use farleaf_fabric::control::{Answer, Call, Refusal, SnapshotPriority};
 use farleaf_fabric::{Link, ReplyData, SeededBug, SnapshotId};
 use farleaf_membership::Configuration;
 use futures::future::join_all;
@@ -97,13 +97,14 @@ impl Session {
     pub async fn create_snapshot(
         &self,
         links: &SnapshotLinks,
+        priority: SnapshotPriority,
     ) -> Result<PoolSnapshot, CreationFailure> {
         let (snapshot, links) =
             (SnapshotId(self.fabric.generate_random()), self.open_snapshot_links(links));
         let was_degraded = !self.is_fully_writable();
         // No write waits for a handshake, or for a member that is silent already.
         call_members(&links, |_| Call::ReleaseSnapshot { snapshot }).await?;
-        let result = self.run_snapshot_steps(snapshot, &links).await;
+        let result = self.run_snapshot_steps(snapshot, priority, &links).await;
         if result.is_err() {
             self.fabric.count_event("snapshot_attempt_failed");
             _ = call_members(&links, |_| Call::ReleaseSnapshot { snapshot }).await;
@@ -129,6 +130,7 @@ impl Session {
     async fn run_snapshot_steps(
         &self,
         snapshot: SnapshotId,
+        priority: SnapshotPriority,
         links: &[Rc<Link>],
     ) -> Result<(), CreationFailure> {
         let Configuration { geometry, shards, .. } = &*self.lease.configuration;
@@ -140,6 +142,7 @@ impl Session {
             let length = u64::from(geometry.get_shard_nodes()) * NODE_BYTES as u64;
             Call::StartSnapshot {
                 snapshot,
+                priority,
                 ranges: starts.map(|start| start..start + length).collect(),
             }
         };

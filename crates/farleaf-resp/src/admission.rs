@@ -131,6 +131,12 @@ impl Admission {
         self.get_free_bytes() < self.budget_bytes / 4
     }
 
+    /// Returns whether over a quarter of the budget is allocated. Running reads have only reserved their memory.
+    #[inline]
+    pub(crate) fn has_large_buffers(&self) -> bool {
+        self.used_bytes > self.budget_bytes / 4 + self.running.reserved_bytes[Lane::Read as usize]
+    }
+
     #[inline]
     pub(crate) fn has_running_operations(&self) -> bool {
         !self.running.is_empty()

@@ -1,5 +1,6 @@
 //! The loop of one server thread: its worker, and the connections whose commands that worker runs.
 
+mod busy_poll;
 mod maintenance;
 mod operations;
 mod run_queue;
@@ -21,6 +22,7 @@ use crate::metrics::Counters;
 use crate::scheduler::Step;
 use crate::shared::Shared;
 use crate::timeouts::{PollHistory, RangeDeadlines};
+use busy_poll::BusyPoll;
 use operations::Tag;
 use run_queue::RunQueue;
 
@@ -42,6 +44,7 @@ pub(crate) struct EventLoop {
     /// Indexed by token.
     connections: Slab<Connection>,
     run_queue: RunQueue,
+    busy_poll: BusyPoll,
     admission: Admission,
     range_deadlines: Rc<RangeDeadlines>,
     /// The events of the sockets before this time have been handled.
@@ -82,6 +85,7 @@ impl EventLoop {
             inbox,
             connections: Slab::new(),
             run_queue: RunQueue::default(),
+            busy_poll: BusyPoll::default(),
             range_deadlines,
             observed_at: Instant::now(),
             has_timeout: [false; LANES.len()],
@@ -161,7 +165,12 @@ impl EventLoop {
     /// Returns for how long the next poll may wait for an event.
     fn get_sleep_duration(&mut self, now: Instant) -> Duration {
         let turn_at = self.run_queue.find_next_time(now).unwrap_or(self.next_maintenance_at);
-        if self.admission.take_progress_flag() {
+        // While operations run, the worker decides whether to poll.
+        if self.admission.take_progress_flag()
+            || (turn_at > now
+                && !self.admission.has_running_operations()
+                && self.busy_poll.continue_polling(now))
+        {
             return Duration::ZERO;
         }
         let mut max_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;

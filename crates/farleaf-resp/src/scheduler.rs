@@ -269,7 +269,7 @@ impl Scheduler {
                 self.add_range(PendingRange::for_batch(sequence, batch));
                 OperationKind::Batch
             }
-            Request::CreateSnapshot | Request::AtSnapshot(..) => {
+            Request::CreateSnapshot(_) | Request::AtSnapshot(..) => {
                 self.add_range(PendingRange::for_snapshot(sequence, &request));
                 OperationKind::Scan
             }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -110,6 +111,12 @@ impl Server {
     /// use a new pool at their addresses.
     pub fn is_pool_lost(&self) -> bool {
         self.shared.copy_snapshots().iter().any(|snapshot| snapshot.is_pool_lost)
+    }
+
+    /// Returns whether a thread has held a large share of its memory bound since the last call. An allocator that keeps
+    /// freed memory must then return it, or the process can exceed the bound.
+    pub fn take_large_buffer_flag(&self) -> bool {
+        self.shared.has_large_buffers.swap(false, Relaxed)
     }
 
     /// Stops listening, answers the commands that have started, closes the connections, releases all

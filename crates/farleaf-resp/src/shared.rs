@@ -1,5 +1,6 @@
 //! What the threads of a server share.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Instant;
 
@@ -15,6 +16,8 @@ pub(crate) struct Shared {
     pub(crate) clients: ClientList,
     /// Set before the first connection is accepted.
     pub(crate) max_connections: OnceLock<usize>,
+    /// See [`Server::take_large_buffer_flag`](crate::Server::take_large_buffer_flag).
+    pub(crate) has_large_buffers: AtomicBool,
     /// Each thread counts privately, and copies its counters here a few times per second.
     snapshots: Mutex<Vec<Arc<Snapshot>>>,
 }
@@ -28,6 +31,7 @@ impl Shared {
             slow_log: SlowLog::default(),
             clients: ClientList::default(),
             max_connections: OnceLock::new(),
+            has_large_buffers: AtomicBool::new(false),
         }
     }
 

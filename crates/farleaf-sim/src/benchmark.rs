@@ -208,7 +208,7 @@ impl BenchmarkOptions {
 
     fn create_cluster(&self) -> Cluster {
         let mut options = ClusterOptions { server_count: self.server_count, ..Default::default() };
-        options.network.round_trip = SETUP_ROUND_TRIP;
+        options.network.round_trip = SETUP_ROUND_TRIP.min(self.round_trip);
         options.network.zone_count = self.zone_count;
         options.network.jitter_percent = 30;
         options.network.batches_frames = true;

@@ -1,6 +1,8 @@
 //! The faults of a random run, and how each is injected and healed.
 
-use farleaf_membership::{add_server, apply_zones, force_drain_server, replace_server};
+use farleaf_membership::{
+    add_server, apply_zones, force_drain_server, replace_server, upgrade_pool,
+};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
@@ -58,6 +60,8 @@ pub(crate) enum Fault {
     /// The links between a zone and another one, or all others, fail.
     CutZones(usize, Option<usize>),
     ApplyZones,
+    /// Raises the format level.
+    Upgrade,
     AddServer,
     DrainServer(ServerId),
     ReplaceServer(ServerId),
@@ -232,6 +236,11 @@ impl Fault {
             Self::ApplyZones => {
                 let (host, _) =
                     network.spawn_task(async move |fabric| apply_zones(&fabric, &addresses).await);
+                injection.exiting_host = Some(host);
+            }
+            Self::Upgrade => {
+                let (host, _) =
+                    network.spawn_task(async move |fabric| upgrade_pool(&fabric, &addresses).await);
                 injection.exiting_host = Some(host);
             }
             // A command may be refused or interrupted, which the checks of the pool tolerate.

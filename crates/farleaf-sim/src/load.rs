@@ -92,7 +92,7 @@ impl Load {
                 is_met || cluster.get_pending_count(None) != pending_count
             });
             for completion in cluster.take_completions() {
-                self.overwrite_unknown_outcome(cluster, &completion);
+                self.continue_request(cluster, &completion);
                 self.add_completion(completion);
             }
             if is_met || !is_in_time {
@@ -135,9 +135,14 @@ impl Load {
         }
     }
 
-    fn overwrite_unknown_outcome(&mut self, cluster: &mut Cluster, completion: &Completion) {
-        if let Some((sender, request)) = self.submitted.remove(&completion.tag)
-            && completion.result.as_ref().is_err_and(Error::may_have_applied)
+    /// Continues the listing of `completion`, or overwrites its key after an unknown outcome.
+    fn continue_request(&mut self, cluster: &mut Cluster, completion: &Completion) {
+        let Some((sender, request)) = self.submitted.remove(&completion.tag) else { return };
+        if let (Request::ListKeys { range, .. }, Ok(Response::Keys { cursor: cursor @ 1.., .. })) =
+            (&request, &completion.result)
+        {
+            self.workload.continue_listing(range.clone(), *cursor);
+        } else if completion.result.as_ref().is_err_and(Error::may_have_applied)
             && let Some(overwrite) = self.workload.generate_overwrite(&request)
         {
             let mut workers = cluster.get_workers();

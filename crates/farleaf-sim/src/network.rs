@@ -334,6 +334,7 @@ impl Network {
             delay += self.occupy_inbound_link(pipe, byte_count);
         }
         let sent_at = self.occupy_link(server, byte_count);
+        delay += self.occupy_host_link(self.pipes[pipe].host, byte_count);
         let arrival = sent_at + self.options.round_trip / 2 + delay;
 
         self.pipes[pipe].get_channel(direction).messages.push_back((arrival, message));

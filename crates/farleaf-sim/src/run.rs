@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farleaf_fabric::{SeededBug, Timestamp};
-use farleaf_membership::{LossEffect, Status};
-use farleaf_tree::{Cause, Error, Request, Response, SnapshotEnd};
+use farleaf_fabric::{FormatLevel, SeededBug, Timestamp};
+use farleaf_membership::{LossEffect, Status, upgrade_pool};
+use farleaf_tree::{Cause, Error, Request, Response, SnapshotEnd, SnapshotPriority};
 use fastrand::Rng;
 
 use crate::cluster::{Cluster, OutcomeCounts};
@@ -82,7 +82,15 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         &mut Rng::with_seed(!random.get_seed()),
         plan.worker_count * plan.concurrency,
     );
-    tracing::info!("{plan:?}, {atomic_shape:?}");
+    // Zones need the latest level.
+    let mut upgrade_random = Rng::with_seed(random.get_seed().rotate_left(32));
+    let has_zones = plan.cluster.network.zone_count + plan.late_zone_count > 0;
+    let upgrade_episode = (!has_zones && upgrade_random.u8(..6) == 0)
+        .then(|| upgrade_random.usize(..plan.episode_count));
+    if upgrade_episode.is_some() {
+        plan.cluster.network.memory.max_level = FormatLevel::LEVEL_3;
+    }
+    tracing::info!("{plan:?}, {atomic_shape:?}, upgrade in episode {upgrade_episode:?}");
     let mut run = Run {
         cluster: Cluster::new(random.u64(..), plan.cluster.clone()),
         load: Load::new(plan.workload.clone(), plan.concurrency, random.fork()),
@@ -107,7 +115,13 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         }
     }
     run.load.run_requests(&mut run.cluster, run.random.usize(..2 * plan.burst_size));
-    (0..plan.episode_count).for_each(|_| run.run_episode());
+    for index in 0..plan.episode_count {
+        if upgrade_episode == Some(index) {
+            run.run_rolling_upgrade()
+        } else {
+            run.run_episode(None)
+        }
+    }
     // A link that cannot carry the load is a fault too: requests may time out on it.
     run.cluster.network.options.server_link = None;
     run.check_liveness(plan.cluster.engine.timeout);
@@ -147,7 +161,34 @@ struct EvictionWindow {
 }
 
 impl Run {
-    fn run_episode(&mut self) {
+    /// Restarts every server and worker with the next release, and raises the format level during an episode.
+    fn run_rolling_upgrade(&mut self) {
+        self.cluster.network.options.memory.max_level = FormatLevel::LATEST;
+        for server in self.cluster.get_servers() {
+            self.run_to_random_verb();
+            self.load.run_planned_stop(&mut self.cluster, server);
+            let fault = Fault::StopServer(server);
+            let injection = fault.inject(&mut self.cluster);
+            self.run_for_random_time();
+            self.heal_fault(fault, &injection, Restart);
+            self.cluster.wait_for_recovery();
+        }
+        let workers = self.cluster.get_workers();
+        self.run_to_random_verb();
+        for fault in workers.iter().map(|&worker| Fault::CloseWorker(worker)) {
+            fault.heal(&fault.inject(&mut self.cluster), &mut self.cluster);
+        }
+        self.cluster.wait_for_exit(&workers);
+        self.run_episode(Some(Fault::Upgrade));
+        // The episode may have interrupted the command.
+        let addresses = self.cluster.engine_options.memory_servers.clone();
+        let level = self.cluster.run_task(async move |it| upgrade_pool(&it, &addresses).await);
+        assert_eq!(level, Ok(FormatLevel::LATEST));
+        self.recovered_epoch = self.cluster.wait_for_recovery().epoch;
+    }
+
+    /// Runs random faults, of which the first overlaps with `command`.
+    fn run_episode(&mut self, mut command: Option<Fault>) {
         let has_zones = self.cluster.network.options.zone_count > 0;
         let status = has_zones.then(|| self.cluster.wait_for_recovery());
         let episodes = if has_zones && self.random.u8(..3) > 0 { ZONE_EPISODES } else { EPISODES };
@@ -158,6 +199,9 @@ impl Run {
         for &class in classes {
             if self.cluster.get_workers().is_empty() {
                 break;
+            }
+            if let Some(fault) = command.take() {
+                active.push((fault, fault.inject(&mut self.cluster), Membership));
             }
             self.run_to_random_verb();
             let fault = match class {
@@ -182,6 +226,7 @@ impl Run {
                 // A pause or a cut may also be too short to end the lease.
                 Some(lease)
                     if classes.len() == 1
+                        && active.len() == 1
                         && has_survivor
                         && (self.random.bool() || fault.is_instantaneous()) =>
                 {
@@ -337,7 +382,7 @@ impl Run {
         self.load.workload.snapshots.clear();
         if self.load.workload.atomic_shape.snapshot_percent > 0
             && let Ok(Response::Snapshot(handle)) =
-                self.cluster.execute(workers[0], Request::CreateSnapshot)
+                self.cluster.execute(workers[0], Request::CreateSnapshot(SnapshotPriority::Normal))
         {
             self.load.workload.add_snapshot(handle);
         }

@@ -1,6 +1,7 @@
 //! Random requests in the patterns that stress a tree differently.
 
 pub(crate) mod atomic;
+mod enumerations;
 mod snapshots;
 
 use std::ops::{Bound, RangeBounds};
@@ -12,7 +13,7 @@ use farleaf_tree::{
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 
-use self::atomic::{AtomicShape, create_unit_change};
+use self::atomic::{AtomicShape, create_unit_change, has_idempotency_key};
 
 /// The sequence number of the first ascending or descending key.
 const FIRST_SEQUENCE: u32 = 1 << 16;
@@ -96,20 +97,36 @@ pub struct Workload {
     last_values: FxHashMap<Bytes, Bytes>,
     /// The snapshots that it reads, the newest first.
     pub(crate) snapshots: Vec<SnapshotHandle>,
+    /// The range of each unfinished listing, and the cursor of its next page.
+    open_listings: Vec<(KeyRange, u64)>,
+    /// The number of idempotent increments so far.
+    once_count: u16,
 }
 
 impl Workload {
     /// Creates a workload that draws from `random`.
     pub fn new(shape: WorkloadShape, random: Rng) -> Self {
         let key_counts = vec![0; shape.partition_count.into()];
-        let (atomic_shape, last_values, snapshots) = Default::default();
-        Self { shape, atomic_shape, random, key_counts, last_values, snapshots }
+        let (atomic_shape, last_values, snapshots, open_listings, once_count) = Default::default();
+        Self {
+            shape,
+            atomic_shape,
+            random,
+            key_counts,
+            last_values,
+            snapshots,
+            open_listings,
+            once_count,
+        }
     }
 
     /// Returns the next request.
     pub fn generate_request(&mut self) -> Request {
-        if let Some(request) =
-            self.generate_snapshot_request().or_else(|| self.generate_atomic_request())
+        if let Some(request) = self
+            .generate_snapshot_request()
+            .or_else(|| self.generate_enumeration())
+            .or_else(|| self.generate_once())
+            .or_else(|| self.generate_atomic_request())
         {
             return request;
         }
@@ -138,10 +155,11 @@ impl Workload {
     }
 
     /// Returns an unconditional store or delete of one of the keys that `request` writes. A key that only
-    /// increments may change gets one of those.
+    /// increments may change gets one of those, and a batch with an idempotency key is sent again.
     pub fn generate_overwrite(&mut self, request: &Request) -> Option<Request> {
         let key = match request {
             Request::Write(write) => write.key.clone(),
+            Request::Batch(batch) if has_idempotency_key(batch) => return Some(request.clone()),
             Request::Batch(batch) => self.random.choice(batch.get_operations())?.get_key().clone(),
             Request::Load(entries) => entries.get_key(self.random.choice(0..entries.len())?).into(),
             Request::DeleteRange(range) => {

@@ -10,7 +10,7 @@ use farleaf_sim::{Campaign, Plan, Summary, run_seed};
 /// A search for a coverage mark or a seeded bug fails after this many seeds.
 const MAX_SEEDS: u64 = 3000;
 const SEEDS_PER_BATCH: u64 = 40;
-const MAX_THREAD_COUNT: usize = 6;
+const MAX_THREAD_COUNT: usize = 16;
 
 const PRODUCTION_DIRECTORIES: &[&str] =
     &["../farleaf-membership/src", "../farleaf-pool/src", "../farleaf-tree/src"];

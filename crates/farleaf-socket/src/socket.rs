@@ -1,6 +1,7 @@
 //! A non-blocking TCP connection with buffers, for an edge-triggered event loop.
 
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Write};
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, recv};
-use socket2::{SockRef, TcpKeepalive};
+use rustix::net::{RecvFlags, SendFlags, recv};
+use socket2::{MsgHdr, SockRef, TcpKeepalive};
 
 use crate::acceptor::Permit;
 use crate::activity::{Activity, read_activity};
@@ -170,11 +171,13 @@ impl Socket {
     /// [`Socket::receive`] takes them later. Returns their number. In the input they would be copied
     /// as it grows, and each copy would leave free memory that no later one fits in.
     pub fn receive_ahead(&mut self, max_length: usize) -> io::Result<usize> {
-        let (mut buffer, mut total_length) = ([0; AHEAD_READ_BYTES], 0);
+        let (mut buffer, mut total_length) = ([MaybeUninit::uninit(); AHEAD_READ_BYTES], 0);
         while self.can_receive_ahead() && total_length < max_length {
             let result = recv(&self.stream, &mut buffer, RecvFlags::empty());
-            let length = self.record_receive(result, buffer.len())?;
-            self.append_to_backlog(&buffer[..length])?;
+            let result = result.map(|((bytes, _), _)| &*bytes);
+            let length =
+                self.record_receive(result.map(|it| (it.len(), it.len())), AHEAD_READ_BYTES)?;
+            self.append_to_backlog(result.unwrap_or_default())?;
             total_length += length;
         }
         Ok(total_length)
@@ -241,8 +244,13 @@ impl Socket {
 
     /// Sends `bytes`, and buffers what the kernel does not take.
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let records = self.tls.as_mut().map(|tls| tls.encrypt(bytes)).transpose()?;
-        let bytes = records.as_deref().unwrap_or(bytes);
+        if let Some(mut tls) = self.tls.take() {
+            let result = tls
+                .queue_plaintext(bytes)
+                .and_then(|()| tls.write_records(&mut RecordWriter(self)));
+            self.tls = Some(tls);
+            return result;
+        }
         let mut sent_length = 0;
         if self.get_unsent_length() == 0 && self.is_writable && !bytes.is_empty() {
             sent_length = write_once(&self.stream, bytes)?;
@@ -340,10 +348,90 @@ impl Socket {
     }
 }
 
+/// Sends TLS records from where they were encrypted, and buffers what the kernel does not take.
+struct RecordWriter<'a>(&'a mut Socket);
+
+impl Write for RecordWriter<'_> {
+    fn write(&mut self, record: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(record)])
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        let (socket, length) = (&mut *self.0, records.iter().map(|it| it.len()).sum());
+        let mut sent_length = 0;
+        if socket.get_unsent_length() == 0 && socket.is_writable {
+            let message = MsgHdr::new().with_buffers(records);
+            let flags = SendFlags::NOSIGNAL.bits() as i32;
+            sent_length = ignore_blocking(SockRef::from(&socket.stream).sendmsg(&message, flags))?;
+            socket.sent_count += sent_length as u64;
+            socket.is_writable = sent_length == length;
+        }
+        for record in records {
+            let skipped_length = sent_length.min(record.len());
+            socket.unsent.push_bytes(&record[skipped_length..]);
+            sent_length -= skipped_length;
+        }
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Returns the number of bytes written. After a short write, a writable event follows.
 fn write_once(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
-    match stream.write(bytes) {
+    ignore_blocking(stream.write(bytes))
+}
+
+fn ignore_blocking(result: io::Result<usize>) -> io::Result<usize> {
+    match result {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::acceptor::{Acceptor, create_inbox};
+
+    #[test]
+    fn tls_records_keep_their_order_when_the_kernel_takes_only_a_part() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (wake_sender, wake_receiver) = std::sync::mpsc::channel();
+        let (sender, inbox) = create_inbox(move || _ = wake_sender.send(()));
+        let _acceptor = Acceptor::start(listener, vec![sender], 1, b"").unwrap();
+        wake_receiver.recv().unwrap();
+        let (mut socket, mut codec) = (inbox.pop_socket().unwrap(), TlsCodec::connect_link());
+        SockRef::from(&socket.stream).set_send_buffer_size(100_000).unwrap();
+        socket.start_tls(&TlsAcceptor::for_links().unwrap());
+        client.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
+        let mut exchange_records = |socket: &mut Socket, plaintext: &mut Vec<u8>| {
+            client.write_all(&codec.encrypt(&[]).unwrap()).unwrap();
+            (socket.is_readable, socket.is_writable) = (true, true);
+            socket.receive().and_then(|_| socket.flush()).unwrap();
+            let mut records = vec![0; 1 << 16];
+            let length = client.read(&mut records).unwrap_or(0);
+            codec.decrypt(&records[..length], plaintext).unwrap();
+        };
+        let mut plaintext = Vec::new();
+        while socket.get_tls().unwrap().get_channel_binding().is_none() {
+            exchange_records(&mut socket, &mut plaintext);
+        }
+
+        let expected: Vec<u8> = (0..4_000_000).map(|index| (index % 251) as u8).collect();
+        expected.chunks(300_001).for_each(|chunk| socket.send(chunk).unwrap());
+        assert!(socket.get_unsent_length() > 0);
+        for _ in 0..2000 {
+            if plaintext.len() < expected.len() {
+                exchange_records(&mut socket, &mut plaintext);
+            }
+        }
+        assert!(plaintext == expected, "{} bytes have arrived", plaintext.len());
     }
 }

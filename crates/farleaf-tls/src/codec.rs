@@ -20,12 +20,23 @@ impl TlsCodec {
 
     /// Returns the records of `plaintext`, after any that the session itself has to send.
     pub fn encrypt(&mut self, plaintext: &[u8]) -> io::Result<Vec<u8>> {
-        self.0.writer().write_all(plaintext)?;
         let mut records = Vec::new();
-        while self.0.wants_write() {
-            self.0.write_tls(&mut records)?;
-        }
+        self.queue_plaintext(plaintext)?;
+        self.write_records(&mut records)?;
         Ok(records)
+    }
+
+    /// Encrypts `plaintext`, and keeps its records for [`TlsCodec::write_records`].
+    pub fn queue_plaintext(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        self.0.writer().write_all(plaintext)
+    }
+
+    /// Passes all records to `output` by vectored writes, which must not block.
+    pub fn write_records(&mut self, output: &mut dyn Write) -> io::Result<()> {
+        while self.0.wants_write() {
+            self.0.write_tls(output)?;
+        }
+        Ok(())
     }
 
     /// Appends the plaintext of `records` to `plaintext`, and returns whether the peer has closed the

@@ -4,7 +4,9 @@
 //! between its mailbox and the leaf.
 
 use crate::format::envelope::{Envelope, MAX_ENVELOPE_BYTES, push_batch_id, take_batch_id};
-use crate::format::varint::{push_signed, push_string, take_signed, take_string};
+use crate::format::varint::{
+    get_varint_length, push_signed, push_string, take_signed, take_string,
+};
 use crate::key::Probe;
 use crate::request::{BatchStep, ConditionRef, MAX_KEY_BYTES, MAX_VALUE_BYTES, WriteRef};
 
@@ -49,7 +51,26 @@ pub(crate) enum Action<'a> {
     ReadValue(&'a [u8]),
 }
 
+/// What the message of a put has besides its key and its value, if their lengths take one byte each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct PutShape {
+    pub(crate) tag: u8,
+    pub(crate) key_length: u8,
+    pub(crate) value_length: u8,
+}
+
 impl<'a> Action<'a> {
+    /// Returns the shape of its message and its value, if it is a short put that does not need the current value.
+    #[inline(always)]
+    pub(crate) fn get_put_shape(self, is_redirected: bool) -> Option<(PutShape, &'a [u8])> {
+        let Self::Write(write @ WriteRef { key, value: Some(value), .. }) = self else {
+            return None;
+        };
+        (!write.needs_value() && get_varint_length(key.len() | value.len()) == 1).then_some(())?;
+        let (key_length, value_length) = (key.len() as u8, value.len() as u8);
+        Some((PutShape { tag: encode_tag(write, is_redirected), key_length, value_length }, value))
+    }
+
     #[inline(always)]
     pub(crate) fn get_key(self) -> &'a [u8] {
         match self {
@@ -132,8 +153,8 @@ impl<'a> Action<'a> {
 }
 
 #[inline(always)]
-fn encode_write(stream: &mut Vec<u8>, write: WriteRef<'_>, is_redirected: bool) {
-    let WriteRef { key, value, condition, return_previous } = write;
+fn encode_tag(write: WriteRef<'_>, is_redirected: bool) -> u8 {
+    let WriteRef { value, condition, return_previous, .. } = write;
     let condition_code = match condition {
         ConditionRef::Always => ALWAYS,
         ConditionRef::Absent => ABSENT,
@@ -146,7 +167,13 @@ fn encode_write(stream: &mut Vec<u8>, write: WriteRef<'_>, is_redirected: bool) 
     let flags = u8::from(value.is_some()) * HAS_VALUE
         + u8::from(return_previous) * RETURNS_PREVIOUS
         + u8::from(is_redirected) * IS_REDIRECTED;
-    stream.push(condition_code | flags);
+    condition_code | flags
+}
+
+#[inline(always)]
+fn encode_write(stream: &mut Vec<u8>, write: WriteRef<'_>, is_redirected: bool) {
+    let WriteRef { key, value, condition, .. } = write;
+    stream.push(encode_tag(write, is_redirected));
     push_string(stream, key);
     if let Some(value) = value {
         push_string(stream, value);
@@ -163,7 +190,7 @@ fn encode_write(stream: &mut Vec<u8>, write: WriteRef<'_>, is_redirected: bool) 
 }
 
 /// The position of a valid action in a buffer of messages, and the facts that need no decoding.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ActionHeader {
     key_offset: u32,
     value_length: u32,
@@ -191,6 +218,22 @@ impl ActionHeader {
         }
     }
 
+    /// Describes the put with `shape` whose message is at `offset`.
+    #[inline(always)]
+    pub(crate) fn for_put(
+        PutShape { tag, key_length, value_length }: PutShape,
+        offset: usize,
+    ) -> Self {
+        let (key_length, value_length) = (key_length.into(), value_length.into());
+        Self { key_offset: offset as u32 + 2, value_length, key_length, tag, reads_value: false }
+    }
+
+    /// Returns the header for a copy of its message that is `distance` bytes further into its buffer.
+    #[inline(always)]
+    pub(crate) fn shift_offset(self, distance: usize) -> Self {
+        Self { key_offset: self.key_offset + distance as u32, ..self }
+    }
+
     #[inline(always)]
     pub(crate) fn get_key(self, messages: &[u8]) -> &[u8] {
         let start = self.key_offset as usize;
@@ -202,6 +245,16 @@ impl ActionHeader {
         let mut rest = &messages[self.key_offset as usize + self.get_key_length()..];
         Action::decode_after_key(self.tag, self.get_key(messages), &mut rest)
             .expect("the message has been decoded before")
+    }
+
+    /// Returns the put that has the same effect and result on an absent key, if that is a plain insert.
+    #[inline(always)]
+    pub(crate) fn get_insert(self, messages: &[u8]) -> Option<WriteRef<'_>> {
+        const IGNORED_BITS: u8 = ABSENT ^ ALWAYS | RETURNS_PREVIOUS | IS_REDIRECTED;
+        (self.tag & !IGNORED_BITS == ALWAYS | HAS_VALUE).then_some(())?;
+        let (key, mut rest) = messages[self.key_offset as usize..].split_at(self.get_key_length());
+        let value = Some(take_string(&mut rest)?);
+        Some(WriteRef { key, value, condition: ConditionRef::Always, return_previous: false })
     }
 
     #[inline(always)]
@@ -279,6 +332,10 @@ mod tests {
             assert!((4..messages.len()).all(|end| decode(end).is_none()), "{action:?}");
             let header = ActionHeader::new(decode(messages.len()).unwrap(), &messages, 3);
             assert_eq!(format!("{:?}", header.get_action(&messages)), format!("{action:?}"));
+            let is_insert = matches!(action, Action::Write(write) if write.value.is_some()
+                && matches!(write.condition, ConditionRef::Always | ConditionRef::Absent));
+            let insert = header.get_insert(&messages).map(|write| (write.key, write.value));
+            assert_eq!(insert, is_insert.then_some((key, Some(&[7; 300][..]))));
             assert_eq!(header.is_write(), matches!(action, Action::Write(_)));
             assert_eq!(header.is_redirected(), is_redirected || !header.is_write());
             let is_below = matches!(action, Action::Read { probe, .. } if probe.is_below);

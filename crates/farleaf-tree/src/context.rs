@@ -55,6 +55,8 @@ pub(crate) struct Context {
     pub(crate) link_queues: LinkQueues,
     /// The session is ending gracefully, so it starts no optional work and keeps no lock.
     pub(crate) is_closing: Cell<bool>,
+    /// A planned change waits for the running writes of all workers, which start no further ones.
+    pub(crate) is_draining: Cell<bool>,
     /// The first search of this session for a proxy is running, so no write starts.
     pub(crate) awaits_proxy: Cell<bool>,
     /// Until then, the holders of a new epoch are joining, or its backlog inflates the loads of the hot ranges.
@@ -79,6 +81,7 @@ impl Context {
             spawner,
             session,
             is_closing: false.into(),
+            is_draining: false.into(),
             awaits_proxy: false.into(),
             resuming_until: Cell::default(),
             refused_writes: WorkQueue::new(),

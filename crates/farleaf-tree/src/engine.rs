@@ -102,7 +102,8 @@ impl RunningSession {
             while lookups.front().is_some_and(is_next) && can_start(Lane::Read) {
                 self.layers.reader.start_lookups(lookups);
             }
-            let Some((_, group)) = waiting.pop_group(PREFETCH_GROUP, can_start) else { break };
+            let Some((lane, group)) = waiting.pop_group(PREFETCH_GROUP, can_start) else { break };
+            pending.prefetch_requests(waiting.get_next_group(lane));
             self.layers.start_requests(&group);
         }
     }
@@ -580,7 +581,10 @@ fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
 /// Reports to the proposer of a planned change when the writes of this worker have finished.
 async fn drain_writes(layers: Rc<Layers>, supervisor: Rc<Supervisor>) {
     supervisor.wait_for_planned_change().await;
-    while layers.worker.pending.get_running_weight(Lane::Write) > 0 {
+    layers.is_draining.set(true);
+    while layers.worker.pending.get_running_weight(Lane::Write) > 0
+        || layers.batch_owner.has_direct_attempts.get()
+    {
         layers.session.back_off(0).await;
     }
     supervisor.report_drained();

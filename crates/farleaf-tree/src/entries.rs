@@ -15,6 +15,9 @@ use crate::key::{Probe, compare_keys};
 pub(crate) const SHORT_BYTES: usize = 48;
 
 const NEWEST_COUNT: usize = 16;
+const PREFETCH_DISTANCE: usize = 16;
+/// The step of a search for a nearby key.
+const NEAR_COUNT: usize = 32;
 
 /// Appends the first `length` bytes of `source` to `target`.
 #[inline(always)]
@@ -239,6 +242,28 @@ impl Entries {
         }
     }
 
+    /// As [`Entries::copy_suffixes_and_values`] to the start of `target`, and returns their length. It may overwrite
+    /// [`SHORT_BYTES`] more.
+    #[inline(always)]
+    pub(crate) fn store_suffixes_and_values(
+        &self,
+        indexes: Range<usize>,
+        prefix_length: usize,
+        target: &mut [u8],
+    ) -> usize {
+        self.slots[indexes].iter().fold(0, |offset, slot| {
+            let length = (slot.key_length + slot.value_length) as usize - prefix_length;
+            let source = &self.bytes[slot.offset as usize + prefix_length..];
+            match source.first_chunk::<SHORT_BYTES>() {
+                Some(chunk) if length <= SHORT_BYTES => {
+                    target[offset..offset + SHORT_BYTES].copy_from_slice(chunk)
+                }
+                _ => target[offset..offset + length].copy_from_slice(&source[..length]),
+            }
+            offset + length
+        })
+    }
+
     /// Returns the key at `index`, followed by its value.
     #[inline]
     pub(crate) fn get_key_and_value(&self, index: usize) -> &[u8] {
@@ -257,6 +282,16 @@ impl Entries {
     /// Returns the number of ascending keys below the high fence `high`, which is empty for infinity.
     pub(crate) fn count_below_fence(&self, high: &[u8]) -> usize {
         self.partition_keys(|key| !Probe::at(key).is_after(high))
+    }
+
+    /// As [`Entries::count_below_fence`], if that is at least `start` and probably not much more.
+    pub(crate) fn find_fence_after(&self, start: usize, high: &[u8]) -> usize {
+        let is_below = |slot: &Slot| !Probe::at(self.split_entry(slot).0).is_after(high);
+        let mut rest = &self.slots[start..];
+        while rest.get(NEAR_COUNT - 1).is_some_and(is_below) {
+            rest = &rest[NEAR_COUNT..];
+        }
+        self.len() - rest.len() + rest[..rest.len().min(NEAR_COUNT)].partition_point(is_below)
     }
 
     /// Searches ascending keys, as [`slice::binary_search`] does.
@@ -346,7 +381,9 @@ impl Entries {
         let (mut later, mut inserted) = (&later[..], None::<RangeInclusive<usize>>);
         self.slots.truncate(start);
         self.slots.reserve(later.len() + edits.len());
-        for &Edit { key, value } in edits {
+        for (index, &Edit { key, value }) in edits.iter().enumerate() {
+            let next_edit = edits.get(index + PREFETCH_DISTANCE);
+            next_edit.and_then(|it| it.key.last()).map(farleaf_fabric::prefetch_neighbors);
             let mut is_present = false;
             while let Some((slot, rest)) = later.split_first()
                 && let ordering @ (Ordering::Less | Ordering::Equal) =
@@ -384,6 +421,18 @@ impl Entries {
     pub(crate) fn is_uniform(&self) -> bool {
         let get_lengths = |slot: &Slot| (slot.key_length, slot.value_length);
         self.slots.is_sorted_by(|left, right| get_lengths(left) == get_lengths(right))
+    }
+
+    /// Returns the lengths of the keys and of the values at `indexes`, if they all have those and are inline.
+    #[inline]
+    pub(crate) fn get_uniform_lengths(&self, indexes: Range<usize>) -> Option<(usize, usize)> {
+        let slots = &self.slots[indexes];
+        let &Slot { key_length, value_length, .. } = slots.first()?;
+        let is_uniform = |slot: &Slot| {
+            (slot.key_length, slot.value_length, slot.is_reference)
+                == (key_length, value_length, false)
+        };
+        slots.iter().all(is_uniform).then_some((key_length as usize, value_length as usize))
     }
 
     /// Iterates over the keys and the stored values at `indexes`.

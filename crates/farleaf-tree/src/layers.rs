@@ -66,7 +66,7 @@ pub(crate) struct Layers {
     responder: Rc<Responder>,
     writer: Rc<Writer>,
     enumerator: Rc<Enumerator>,
-    batch_owner: Rc<BatchOwner>,
+    pub(crate) batch_owner: Rc<BatchOwner>,
     snapshot_owner: Rc<SnapshotOwner>,
     snapshot_reader: Rc<SnapshotReader>,
     range_deleter: Rc<RangeDeleter>,
@@ -125,7 +125,12 @@ impl Layers {
             responder.clone(),
         );
         let reader = Reader::new(context.clone(), routes.clone(), writer.clone());
-        let batch_owner = BatchOwner::start(context.clone(), reader.get_envelope_reader());
+        let batch_owner = BatchOwner::start(
+            context.clone(),
+            structure.clone(),
+            delegator.clone(),
+            reader.get_envelope_reader(),
+        );
         let compactor = Compactor::start(context.clone(), structure.clone());
         TreeRepairer::start(
             context.clone(),
@@ -265,7 +270,7 @@ impl Layers {
                 drop(request);
                 self.range_deleter.start_range_delete(id, span);
             }
-            Request::CreateSnapshot => self.snapshot_owner.start_creation(id),
+            Request::CreateSnapshot(priority) => self.snapshot_owner.start_creation(id, *priority),
             Request::AtSnapshot(handle, read) => self.snapshot_reader.start_read(id, handle, read),
             Request::Load(_) => {
                 self.spawner

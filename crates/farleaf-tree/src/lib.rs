@@ -16,6 +16,7 @@ mod delegation;
 mod engine;
 mod entries;
 mod enumeration;
+mod failed_writes;
 mod format;
 mod in_place;
 mod key;

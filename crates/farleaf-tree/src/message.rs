@@ -26,6 +26,8 @@ const ECHO: u8 = 3;
 const WITHDRAWAL: u8 = 4;
 const STATUS: u8 = 5;
 const RANGE_QUERY: u8 = 7;
+/// With any further bit in its tag, a message of that kind is a put in a short form, which has its own decoder.
+pub(crate) const SIMILAR_PUT: u8 = RANGE_QUERY;
 
 /// The kinds of an answer. The four before these are the flags of a write.
 const BLOCK: u8 = 4;
@@ -43,6 +45,9 @@ const OVERFLOW: u8 = 11;
 /// The top bits of the tag of an answer hold its step, or this if a varint does.
 const LONG_STEP: u8 = 7;
 
+/// A sender repeats its status whenever that changes.
+pub(crate) const EXCESS_LATENCY_UNIT: Duration = Duration::from_millis(32);
+
 /// What a holder needs to know about a sender to choose it as a successor.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct WorkerStatus {
@@ -54,6 +59,12 @@ pub(crate) struct WorkerStatus {
     pub(crate) has_proxy: bool,
     /// Further writes wait at it, for room in its window at this holder or for admission.
     pub(crate) has_backlog: bool,
+    /// By how much its writes to this holder are slower than they should be, in multiples of [`EXCESS_LATENCY_UNIT`].
+    pub(crate) excess_latency: Duration,
+    /// The recent mean over its links.
+    pub(crate) round_trip: Duration,
+    /// The share of its recent time for which it has worked.
+    pub(crate) work_percent: u8,
 }
 
 /// A message to a holder.
@@ -133,9 +144,18 @@ impl<'a> RequestMessage<'a> {
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
-            Self::Status(WorkerStatus { served_rate, peak_delay, has_proxy, has_backlog }) => {
-                let numbers = [served_rate.into(), peak_delay.as_millis() as u64];
-                let flags = u8::from(has_proxy) << 3 | u8::from(has_backlog) << 4;
+            Self::Status(status) => {
+                let [delay_ms, excess_ms] =
+                    [status.peak_delay, status.excess_latency].map(|it| it.as_millis() as u64);
+                let round_trip_us = status.round_trip.as_micros() as u64;
+                let numbers = [
+                    status.served_rate.into(),
+                    delay_ms,
+                    excess_ms,
+                    round_trip_us,
+                    status.work_percent.into(),
+                ];
+                let flags = u8::from(status.has_proxy) << 3 | u8::from(status.has_backlog) << 4;
                 push_numbers(stream, STATUS | flags, &numbers);
             }
         }
@@ -155,6 +175,9 @@ impl<'a> RequestMessage<'a> {
             STATUS => Self::Status(WorkerStatus {
                 served_rate: take_number(stream)? as u32,
                 peak_delay: Duration::from_millis(take_number(stream)?),
+                excess_latency: Duration::from_millis(take_number(stream)?),
+                round_trip: Duration::from_micros(take_number(stream)?),
+                work_percent: take_number(stream)? as u8,
                 has_proxy: has_bit(3),
                 has_backlog: has_bit(4),
             }),
@@ -163,9 +186,25 @@ impl<'a> RequestMessage<'a> {
     }
 }
 
-/// Appends an [`AnswerMessage::Result`].
+/// Appends the [`AnswerMessage::Result`] of each of `count` consecutive requests. More than one have only the flags
+/// of a write.
 #[inline(always)]
-pub(crate) fn encode_result(stream: &mut Vec<u8>, step: i64, result: &OperationResult) {
+pub(crate) fn encode_results(
+    stream: &mut Vec<u8>,
+    step: i64,
+    result: &OperationResult,
+    count: usize,
+) {
+    let start = stream.len();
+    encode_result(stream, step, result);
+    if count > 1 {
+        debug_assert!(matches!(result, OperationResult::Written { previous: None, .. }));
+        stream.resize(stream.len() + count - 1, stream[start] & !(LONG_STEP << 5));
+    }
+}
+
+#[inline(always)]
+fn encode_result(stream: &mut Vec<u8>, step: i64, result: &OperationResult) {
     let mut successor_bytes = Vec::new();
     let (kind, payload) = match result {
         OperationResult::Written { applied, existed, previous } => {

@@ -1,7 +1,6 @@
 //! A single-key operation on its way to the leaf that covers it.
 
 use std::cell::Cell;
-use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use crate::action::{Action, ActionHeader};
 use crate::context::Context;
 use crate::key::Probe;
 use crate::pending::RequestId;
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Error, Response, Span, WriteRef};
 use crate::write_order::{WriteOrder, get_bucket};
 
@@ -38,9 +38,12 @@ pub(crate) struct Sender {
     pub(crate) last_tick: Cell<u64>,
     /// The tick whose echo was last requested.
     pub(crate) requested_tick: Cell<u64>,
+    /// The index of its latest entry among the answers of the batch that was evaluated last.
+    pub(crate) answer_index: Cell<usize>,
 }
 
 /// The requests of another worker that one poll has received.
+#[derive(Clone)]
 pub(crate) struct RemoteOrigin {
     pub(crate) sender: Rc<Sender>,
     /// The sequence number of the first of them.
@@ -56,20 +59,35 @@ pub(crate) enum Origin {
     Remote(RemoteOrigin),
 }
 
-/// Operations that have arrived together. An operation of this worker has an arrival of its own.
+/// Operations that have arrived together: those of another worker in one poll, or some writes of this one.
 pub(crate) struct Arrival {
     messages: Vec<u8>,
-    states: OperationStates,
-    origin: Origin,
+    /// That of the first local operation, or of all remote ones.
+    source: Source,
+    later_sources: Box<[Source]>,
     /// The stamp of [`WriteOrder`] at that time.
     stamp: u64,
+}
+
+struct Source {
+    origin: Origin,
     linked_leaf: Cell<Option<Pointer>>,
 }
 
-pub(crate) type OperationStates = SmallVec<[OperationState; 1]>;
+impl From<Origin> for Source {
+    #[inline]
+    fn from(origin: Origin) -> Self {
+        Self { origin, linked_leaf: Cell::default() }
+    }
+}
 
-pub(crate) struct OperationState {
+/// One operation of an [`Arrival`]. It contains its whole state, so a pass over a queue in the order of the keys
+/// reads consecutive memory (journal/holder-data-flow.md).
+pub(crate) struct Operation {
+    arrival: Rc<Arrival>,
     pub(crate) header: ActionHeader,
+    /// Its index among the operations of `arrival`.
+    index: u16,
     /// The index of the stamp of its key in [`WriteOrder`].
     pub(crate) bucket: u16,
     /// How often the operation has been routed to the wrong leaf or declined.
@@ -81,51 +99,53 @@ pub(crate) struct OperationState {
     pub(crate) is_suspect: Cell<bool>,
     /// It has waited for its turn among the writes to its key.
     pub(crate) was_parked: Cell<bool>,
-    /// The code of its result, from its evaluation until its answer.
-    pub(crate) result_code: Cell<u32>,
+    /// The slot of its sender, or `LOCAL_SLOT`.
+    slot: u32,
 }
 
-/// The only reference to one operation of an [`Arrival`]. A holder moves each operation several times, and two
-/// words stay in registers.
-pub(crate) struct Operation {
-    arrival: Rc<Arrival>,
-    index: usize,
-}
+const _: () = assert!(size_of::<Operation>() == 32);
 
-impl Deref for Operation {
-    type Target = OperationState;
-
-    #[inline(always)]
-    fn deref(&self) -> &OperationState {
-        &self.arrival.states[self.index]
-    }
-}
-
-impl OperationState {
-    /// Creates the state of `action`, which has been decoded from the message at `offset` of `messages`.
-    #[inline(always)]
-    pub(crate) fn new(action: Action<'_>, messages: &[u8], offset: usize) -> Self {
-        let (header, bucket) =
-            (ActionHeader::new(action, messages, offset), get_bucket(action.get_key()));
-        let (retry_count, is_direct, is_suspect, was_parked, result_code) = Default::default();
-        Self { header, bucket, retry_count, is_direct, is_suspect, was_parked, result_code }
-    }
-}
+const LOCAL_SLOT: u32 = u32::MAX;
+const MAX_ARRIVAL_COUNT: usize = 1 << u16::BITS;
 
 impl Arrival {
-    /// Creates the operations with `states`, whose headers refer to `messages`.
-    #[inline]
-    pub(crate) fn create_operations(
-        (messages, states): (Vec<u8>, OperationStates),
-        origin: Origin,
-        stamp: u64,
-    ) -> impl Iterator<Item = Operation> {
-        let arrival =
-            Rc::new(Self { messages, states, origin, stamp, linked_leaf: Cell::default() });
-        let count = arrival.states.len();
-        std::iter::repeat_n(arrival, count)
-            .enumerate()
-            .map(|(index, arrival)| Operation { arrival, index })
+    /// Creates its operations, whose `headers` refer to its messages.
+    #[inline(always)]
+    fn into_operations(self, headers: &[ActionHeader]) -> impl Iterator<Item = Operation> {
+        let slot = match &self.source.origin {
+            Origin::Remote(remote) => remote.sender.slot,
+            _ => LOCAL_SLOT,
+        };
+        let arrival = Rc::new(self);
+        headers.iter().enumerate().map(move |(index, &header)| {
+            let (retry_count, is_direct, is_suspect, was_parked) = Default::default();
+            Operation {
+                bucket: get_bucket(header.get_key(&arrival.messages)),
+                arrival: arrival.clone(),
+                header,
+                index: index as u16,
+                retry_count,
+                is_direct,
+                is_suspect,
+                was_parked,
+                slot,
+            }
+        })
+    }
+
+    /// Passes `result` to the reader of this worker whose operation has been dropped.
+    #[cold]
+    pub(crate) fn complete_read(self: Rc<Self>, result: OperationResult) {
+        let arrival = Rc::into_inner(self).expect("a local read has its own arrival");
+        match (arrival.source.origin, result) {
+            (Origin::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
+            (Origin::ValueReader(reader), OperationResult::Written { previous, .. }) => {
+                _ = reader.send(previous)
+            }
+            // The reader goes on by itself.
+            (Origin::ValueReader(_), OperationResult::Rejected(Rejection::Blocked)) => {}
+            (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),
+        }
     }
 }
 
@@ -201,13 +221,49 @@ impl Operation {
     #[inline]
     pub(crate) fn new(action: Action<'_>, origin: Origin, stamp: u64) -> Self {
         let mut messages = Vec::with_capacity(action.estimate_length());
-        action.encode(&mut messages, false);
-        let action =
-            Action::decode(messages[0], &mut &messages[1..]).expect("the message is whole");
-        let states = [OperationState::new(action, &messages, 0)].into();
-        Arrival::create_operations((messages, states), origin, stamp)
-            .next()
-            .expect("there is one state")
+        let headers = [append_action(&mut messages, action)];
+        let arrival = Arrival { messages, source: origin.into(), later_sources: [].into(), stamp };
+        arrival.into_operations(&headers).next().expect("there is one header")
+    }
+
+    /// Appends the operations of `remote` that arrive at `stamp`, whose `headers` refer to `messages`.
+    #[inline]
+    pub(crate) fn append_remote(
+        (messages, headers): (Vec<u8>, &[ActionHeader]),
+        mut remote: RemoteOrigin,
+        stamp: u64,
+        operations: &mut Vec<Self>,
+    ) {
+        let chunks = headers.chunks(MAX_ARRIVAL_COUNT);
+        for (messages, headers) in std::iter::repeat_n(messages, chunks.len()).zip(chunks) {
+            let source = Origin::Remote(remote.clone()).into();
+            let arrival = Arrival { messages, source, later_sources: [].into(), stamp };
+            operations.extend(arrival.into_operations(headers));
+            remote.first_sequence += headers.len() as u64;
+        }
+    }
+
+    /// Passes the operation of each of the pending writes `ids` to `visit`, with the current stamp of `order`. They
+    /// share their memory.
+    #[inline]
+    pub(crate) fn visit_requests(
+        context: &Context,
+        ids: &[RequestId],
+        order: &WriteOrder,
+        visit: impl FnMut(Self),
+    ) {
+        let Some((&first, later)) = ids.split_first() else { return };
+        let (mut messages, mut headers) = (Vec::new(), SmallVec::<[_; PREFETCH_GROUP]>::new());
+        for &id in ids {
+            let write = context.worker.pending.get_write(id).expect("id is pending");
+            let action = Action::Write(write.to_ref());
+            messages.reserve(action.estimate_length() * (ids.len() - headers.len()));
+            headers.push(append_action(&mut messages, action));
+        }
+        let later_sources = later.iter().map(|&id| Origin::Request(id).into()).collect();
+        let source = Origin::Request(first).into();
+        let arrival = Arrival { messages, source, later_sources, stamp: order.get_stamp() };
+        arrival.into_operations(&headers).for_each(visit);
     }
 
     /// Returns the operation of a write, with the current stamp of `order`, unless it has timed out.
@@ -255,14 +311,37 @@ impl Operation {
         self.header.is_write()
     }
 
+    /// As [`ActionHeader::get_insert`].
+    #[inline(always)]
+    pub(crate) fn get_insert(&self) -> Option<WriteRef<'_>> {
+        self.header.get_insert(&self.arrival.messages)
+    }
+
+    /// Starts loading the key and the start of the value into the processor's cache.
+    #[inline(always)]
+    pub(crate) fn prefetch_message(&self) {
+        self.get_key().last().map(farleaf_fabric::prefetch_neighbors);
+    }
+
+    #[inline]
+    pub(crate) fn get_arrival(&self) -> &Rc<Arrival> {
+        &self.arrival
+    }
+
     #[inline]
     pub(crate) fn get_origin(&self) -> &Origin {
-        &self.arrival.origin
+        &self.get_source().origin
+    }
+
+    #[inline(always)]
+    fn get_source(&self) -> &Source {
+        let later = self.arrival.later_sources.get(usize::from(self.index).wrapping_sub(1));
+        later.unwrap_or(&self.arrival.source)
     }
 
     /// Returns the leaf that left links have led an operation of this worker to.
     pub(crate) fn get_linked_leaf(&self) -> &Cell<Option<Pointer>> {
-        &self.arrival.linked_leaf
+        &self.get_source().linked_leaf
     }
 
     /// Returns the stamp of [`WriteOrder`] at its arrival.
@@ -273,13 +352,15 @@ impl Operation {
 
     #[inline]
     pub(crate) fn get_remote(&self) -> Option<&RemoteOrigin> {
-        if let Origin::Remote(remote) = self.get_origin() { Some(remote) } else { None }
+        // Few local operations share an arrival, so its load would probably miss the cache.
+        self.is_remote().then_some(())?;
+        if let Origin::Remote(remote) = &self.arrival.source.origin { Some(remote) } else { None }
     }
 
     /// Returns the sequence number of a remote operation, whose origin is `remote`.
     #[inline]
     pub(crate) fn get_sequence(&self, remote: &RemoteOrigin) -> u64 {
-        remote.first_sequence + self.index as u64
+        remote.first_sequence + u64::from(self.index)
     }
 
     /// Returns whether this worker locks the leaf of a remote operation if it must: another holder has named
@@ -290,7 +371,13 @@ impl Operation {
 
     #[inline]
     pub(crate) fn is_remote(&self) -> bool {
-        self.get_remote().is_some()
+        self.slot != LOCAL_SLOT
+    }
+
+    /// Returns the slot of the sender of a remote operation.
+    #[inline]
+    pub(crate) fn get_sender_slot(&self) -> Option<u32> {
+        self.is_remote().then_some(self.slot)
     }
 
     /// Returns the delay of the sender, if the operation is from a slow worker.
@@ -329,23 +416,18 @@ impl Operation {
     pub(crate) fn complete_locally(self, context: &Context, result: OperationResult) {
         match *self.get_origin() {
             Origin::Request(id) => complete_request(context, id, result),
-            _ => self.complete_read(result),
+            _ => self.arrival.complete_read(result),
         }
     }
+}
 
-    #[cold]
-    fn complete_read(self, result: OperationResult) {
-        let arrival = Rc::into_inner(self.arrival).expect("a local operation has its own arrival");
-        match (arrival.origin, result) {
-            (Origin::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
-            (Origin::ValueReader(reader), OperationResult::Written { previous, .. }) => {
-                _ = reader.send(previous)
-            }
-            // The reader goes on by itself.
-            (Origin::ValueReader(_), OperationResult::Rejected(Rejection::Blocked)) => {}
-            (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),
-        }
-    }
+/// Appends the message of `action` to `messages`, and returns its header.
+#[inline(always)]
+fn append_action(messages: &mut Vec<u8>, action: Action<'_>) -> ActionHeader {
+    let offset = messages.len();
+    action.encode(messages, false);
+    let action = Action::decode(messages[offset], &mut &messages[offset + 1..]);
+    ActionHeader::new(action.expect("the message is whole"), messages, offset)
 }
 
 /// Passes `result` to the caller of the write `id`, unless it calls for a retry.

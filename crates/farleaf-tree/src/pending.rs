@@ -14,7 +14,9 @@ use std::time::Duration;
 use farleaf_fabric::{Fabric, FormatLevel, SeededBug, Timestamp};
 use futures::channel::oneshot;
 use slab::Slab;
+use smallvec::SmallVec;
 
+use crate::failed_writes::FailedWrites;
 use crate::in_place::push_created;
 use crate::key::{Probe, copy_bytes};
 use crate::lost_ranges::LostRanges;
@@ -25,6 +27,8 @@ use crate::slot_table::SlotTable;
 /// A scan page counts as one more operation per this many entries, up to about its size limit.
 const SCAN_ENTRIES_PER_WEIGHT: usize = 32;
 const MAX_SCAN_WEIGHT: usize = 256;
+/// The request of a result is prefetched while this many results before it become completions.
+const RESULT_PREFETCH_DISTANCE: usize = 8;
 
 /// Names a request for as long as it is pending.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,8 +88,8 @@ struct PendingRequest {
 
 struct Step {
     sender: oneshot::Sender<Result<Response, Error>>,
-    /// The step fails when this request does.
-    parent: Option<RequestId>,
+    /// The step fails with the last of these requests, and with any of them until it may have taken effect.
+    parents: SmallVec<[RequestId; 1]>,
 }
 
 impl PendingRequest {
@@ -111,7 +115,7 @@ impl PendingRequest {
 struct State {
     /// Indexed by [`RequestId`].
     requests: SlotTable<PendingRequest>,
-    /// Results whose requests are still in `requests`, where they are being prefetched.
+    /// Results whose requests are still in `requests`, where the first ones are being prefetched.
     results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
     steps: Slab<Step>,
@@ -119,6 +123,7 @@ struct State {
     resumed_writes: Vec<RequestId>,
     /// The new steps that are scans.
     read_steps: Vec<RequestId>,
+    failed_writes: FailedWrites,
     next_serial: u32,
     arrival_count: u32,
     detached_count: usize,
@@ -184,7 +189,7 @@ impl State {
             return;
         }
         let steps = self.requests.iter().filter(|(_, it)| it.is_step && !it.may_have_applied);
-        let parents = steps.filter_map(|(_, it)| self.steps[it.tag as usize].parent);
+        let parents = steps.flat_map(|(_, it)| self.steps[it.tag as usize].parents.iter().copied());
         for id in Vec::from_iter(parents.filter(|&id| is_selected(id))) {
             if let Some(batch) = self.find_mut(id).filter(|parent| parent.is_atomic_write()) {
                 batch.may_have_applied = false;
@@ -264,6 +269,18 @@ impl PendingTable {
         Some(self.state.borrow().find(id)?.submitted_at)
     }
 
+    /// As [`PendingTable::get_submission_time`], but a write that repeats a failed one takes over the time of that.
+    pub(crate) fn inherit_submission_time(&self, id: RequestId) -> Option<Timestamp> {
+        let State { requests, failed_writes, .. } = &mut *self.state.borrow_mut();
+        let pending = requests.get_mut(id.index).filter(|it| it.serial == id.serial)?;
+        if let Request::Write(write) = &pending.request
+            && let Some(time) = failed_writes.take_write(&write.key, self.fabric.get_time())
+        {
+            pending.submitted_at = pending.submitted_at.min(time);
+        }
+        Some(pending.submitted_at)
+    }
+
     /// Returns whether a write of one key has been pending for more than `age`. It visits every request.
     pub(crate) fn has_write_older_than(&self, age: Duration) -> bool {
         let (state, now) = (self.state.borrow(), self.fabric.get_time());
@@ -295,13 +312,13 @@ impl PendingTable {
         state.insert(tag, request, [now, started_at.min(now)])
     }
 
-    /// Starts `write` as a step, and returns its result. It fails with its `parent`, if it has one.
-    pub(crate) fn run_step(
+    /// Starts `write` as a step, and returns its result. It fails with its `parents`, if it has any.
+    pub(crate) fn run_step<P: IntoIterator<Item = RequestId>>(
         &self,
         write: Write,
-        parent: Option<RequestId>,
-    ) -> impl Future<Output = Result<Response, Error>> + use<> {
-        let (id, result) = self.add_step(Request::Write(write), parent);
+        parents: P,
+    ) -> impl Future<Output = Result<Response, Error>> + use<P> {
+        let (id, result) = self.add_step(Request::Write(write), parents.into_iter().collect());
         id.inspect(|&id| self.resume_write(id));
         result
     }
@@ -312,20 +329,20 @@ impl PendingTable {
         request: Request,
         parent: RequestId,
     ) -> Result<Response, Error> {
-        let (id, result) = self.add_step(request, Some(parent));
+        let (id, result) = self.add_step(request, [parent].into());
         self.state.borrow_mut().read_steps.extend(id);
         result.await
     }
 
-    /// Adds a step that the caller starts. It has no id if `parent` has failed already.
+    /// Adds a step that the caller starts. It has no id if one of its `parents` has failed already.
     fn add_step(
         &self,
         request: Request,
-        parent: Option<RequestId>,
+        parents: SmallVec<[RequestId; 1]>,
     ) -> (Option<RequestId>, impl Future<Output = Result<Response, Error>> + use<>) {
         let (state, (sender, receiver)) = (&mut *self.state.borrow_mut(), oneshot::channel());
-        let id = parent.is_none_or(|parent| state.find(parent).is_some()).then(|| {
-            let tag = state.steps.insert(Step { sender, parent }) as u64;
+        let id = parents.iter().all(|&parent| state.find(parent).is_some()).then(|| {
+            let tag = state.steps.insert(Step { sender, parents }) as u64;
             let id = state.insert(tag, request, [self.fabric.get_time(); 2]);
             state.find_mut(id).expect("id was inserted").is_step = true;
             id
@@ -569,7 +586,9 @@ impl PendingTable {
         round_trips: Option<u32>,
     ) {
         let state = &mut *self.state.borrow_mut();
-        state.requests.prefetch_slot(id.index);
+        if state.results.len() <= RESULT_PREFETCH_DISTANCE {
+            state.requests.prefetch_slot(id.index);
+        }
         state.results.push((id, result, round_trips));
     }
 
@@ -579,7 +598,11 @@ impl PendingTable {
         let (now, round_trip_ns) =
             (self.fabric.get_time(), self.fabric.get_frame_round_trip().as_nanos() as u64 as f32);
         let mut results = std::mem::take(&mut state.results);
-        for (id, mut result, round_trips) in results.drain(..) {
+        let mut rest = results.drain(..);
+        while let Some((id, mut result, round_trips)) = rest.next() {
+            if let Some((later, ..)) = rest.as_slice().get(RESULT_PREFETCH_DISTANCE) {
+                state.requests.prefetch_slot(later.index);
+            }
             if let Some(lost_ranges) = &state.lost_ranges
                 && let Some(pending) = state.find(id)
             {
@@ -597,6 +620,7 @@ impl PendingTable {
                 .unwrap_or(((now.0 - submitted_at.0) as f32 / round_trip_ns + 0.5) as u32);
             push_created(&mut state.completions, || Completion { tag, result, round_trips });
         }
+        drop(rest);
         state.results = results;
     }
 
@@ -609,8 +633,18 @@ impl PendingTable {
             Some(pending) if pending.is_atomic_write() => Error::OutcomeUnknown(cause),
             Some(_) => Error::Incomplete(cause),
         };
+        self.record_failure(id);
         self.complete(id, Err(error), None);
         self.flush_results();
+    }
+
+    fn record_failure(&self, id: RequestId) {
+        let State { requests, failed_writes, .. } = &mut *self.state.borrow_mut();
+        if let Some(pending) = requests.get(id.index).filter(|it| !it.is_step)
+            && let Request::Write(write) = &pending.request
+        {
+            failed_writes.add_write(&write.key, pending.submitted_at, self.fabric.get_time());
+        }
     }
 
     /// Returns the number of results that the caller has not popped.
@@ -709,10 +743,12 @@ impl PendingTable {
         let state = self.state.borrow();
         if !ids.is_empty() && !state.steps.is_empty() {
             let orphans = state.list_ids(|it| {
-                it.is_step
-                    && state.steps[it.tag as usize]
-                        .parent
-                        .is_some_and(|id| state.find(id).is_none())
+                it.is_step && {
+                    let parents = &state.steps[it.tag as usize].parents;
+                    let failed_count =
+                        parents.iter().filter(|&&id| state.find(id).is_none()).count();
+                    failed_count > 0 && (failed_count == parents.len() || !it.may_have_applied)
+                }
             });
             drop(state);
             orphans.into_iter().for_each(|id| self.fail(id, Cause::Cancelled));

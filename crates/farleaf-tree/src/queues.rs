@@ -70,6 +70,13 @@ impl RequestQueues {
         Some((lane, queue.drain(..queue.len().min(max_count)).collect()))
     }
 
+    /// Returns about the requests that the next group of `lane` has.
+    #[inline]
+    pub(crate) fn get_next_group(&self, lane: Lane) -> &[RequestId] {
+        let (ids, _) = self.queues[lane as usize].as_slices();
+        &ids[..ids.len().min(PREFETCH_GROUP)]
+    }
+
     #[inline]
     pub(crate) fn get_length(&self, lane: Lane) -> usize {
         let urgent_count = if lane == Lane::Write { self.urgent_writes.len() } else { 0 };

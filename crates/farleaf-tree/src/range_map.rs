@@ -36,16 +36,17 @@ impl<V> Chunk<V> {
         &self.heads[..self.items.len()]
     }
 
-    /// One step of a binary search for the first head that is not below `head`.
+    /// Returns the index of the first head that is not below `head`. The comparisons of one step are independent, so
+    /// their cache misses overlap.
     #[inline(always)]
-    fn advance_search(&self, index: usize, step: usize, head: u128) -> usize {
-        select_unpredictable(self.heads[index + step - 1] < head, index + step, index)
+    fn search_heads(&self, head: u128) -> usize {
+        let count_below = |start: usize, step: usize, count: usize| -> usize {
+            (1..=count).map(|it| usize::from(self.heads[start + it * step - 1] < head)).sum()
+        };
+        let mut index = 8 * count_below(0, 8, 3);
+        index += 4 * count_below(index, 4, 1);
+        index + count_below(index, 1, 3)
     }
-}
-
-/// The steps of a binary search in a chunk.
-fn list_steps() -> impl Iterator<Item = usize> {
-    (0..MAX_CHUNK_LENGTH.ilog2()).rev().map(|shift| 1 << shift)
 }
 
 pub(crate) struct RangeMap<V> {
@@ -72,8 +73,7 @@ impl<V> RangeMap<V> {
         let head = probe.get_head();
         let chunk_index = self.last_heads.partition_point(|&last| last < head);
         let chunk = self.chunks.get(chunk_index)?;
-        let index = list_steps().fold(0, |index, step| chunk.advance_search(index, step, head));
-        let cursor = Cursor(chunk_index, index);
+        let cursor = Cursor(chunk_index, chunk.search_heads(head));
         if self.has_tie(cursor, probe, head) {
             self.compare_tails(cursor, probe, head)
         } else {
@@ -103,10 +103,8 @@ impl<V> RangeMap<V> {
             length -= step;
         }
         searches.iter().for_each(|(_, cursor)| prefetch(&*self.chunks[cursor.0]));
-        for step in list_steps() {
-            for (head, Cursor(chunk_index, index)) in &mut *searches {
-                *index = self.chunks[*chunk_index].advance_search(*index, step, *head);
-            }
+        for (head, Cursor(chunk_index, index)) in &mut *searches {
+            *index = self.chunks[*chunk_index].search_heads(*head);
         }
         for ((result, &probe), &mut (head, cursor)) in results.iter_mut().zip(probes).zip(searches)
         {

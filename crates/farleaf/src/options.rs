@@ -111,7 +111,7 @@ impl Options {
     }
 
     /// Fills the cache in the background after connecting, which is worthwhile in a server. It is
-    /// off by default, since it reads about 160 KB per million entries.
+    /// off by default, since it reads about 160 KB per million entries. It slows down while requests queue.
     #[must_use]
     pub fn with_cache_preload(mut self, preload_cache: bool) -> Self {
         self.engine.preload_cache = preload_cache;

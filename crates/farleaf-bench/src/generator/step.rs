@@ -31,6 +31,8 @@ use crate::workload::Mix;
 const OPERATIONS_PER_SLICE: f64 = 112.0;
 /// After this many slices it polls, even if it is behind.
 const SLICES_PER_TURN: usize = 36;
+/// The data of a completion is prefetched while this many before it are checked.
+const PREFETCH_DISTANCE: usize = 8;
 const MAX_POLL_SECONDS: f64 = 0.02;
 /// Requests wait for the pace of their links anyway, so a generator sleeps for at least this share of it.
 const BATCH_SHARE_OF_PACE: f64 = 0.04;
@@ -391,31 +393,34 @@ impl<'a> StepRunner<'a> {
         self.generator.driver.submit(tag as u64, Request::AtSnapshot(snapshot.clone(), page));
     }
 
-    /// Handles all completions in groups. The data of one group is prefetched while the group before
-    /// it is handled.
+    /// Handles all completions in groups. The next group is popped early, so that it can be prefetched.
     fn handle_completions(&mut self) -> Result<()> {
         let permitted_before = match self.later_steps {
             Some((start, event_end)) if self.now >= start => event_end,
             _ => self.pace.get_event_time(self.now + self.clock_error),
         };
         let [mut group, mut next_group] = take(&mut self.completions);
+        let mut prefetched_count = 0;
         loop {
             self.generator.driver.pop_completions(&mut next_group);
             if group.is_empty() && next_group.is_empty() {
                 self.completions = [group, next_group];
                 return Ok(());
             }
-            for index in 0..group.len().max(next_group.len()) {
-                if let Some(completion) = next_group.get(index) {
-                    prefetch(&self.pending[completion.tag as usize]);
-                    if let Ok(Response::Page { entries, .. }) = &completion.result {
+            let mut later = group.iter().chain(&next_group).skip(prefetched_count);
+            for (index, completion) in group.iter().enumerate() {
+                while prefetched_count <= index + PREFETCH_DISTANCE
+                    && let Some(later) = later.next()
+                {
+                    prefetch(&self.pending[later.tag as usize]);
+                    if let Ok(Response::Page { entries, .. }) = &later.result {
                         entries.prefetch();
                     }
+                    prefetched_count += 1;
                 }
-                if let Some(completion) = group.get(index) {
-                    self.handle_completion(completion, permitted_before)?;
-                }
+                self.handle_completion(completion, permitted_before)?;
             }
+            prefetched_count -= group.len();
             group.clear();
             swap(&mut group, &mut next_group);
         }

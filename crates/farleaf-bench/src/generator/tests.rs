@@ -115,7 +115,8 @@ fn correct_index_passes_and_ends_in_the_loaded_state() {
         };
         let key_count = outcome.full_scan.entry_count + other_count as u64;
         assert_eq!(key_count, outcome.map.lock().unwrap().len() as u64);
-        if matches!(plan.workload.mix, Mix::Parcel(_)) {
+        // A trimmed history depends on the times of its range deletes, so only the full scan judges it.
+        if matches!(plan.workload.mix, Mix::Parcel(_)) && plan.retention.is_none() {
             let loaded = SharedMap::default();
             let later = Plan { start: outcome.end, thread_count: 2, ..plan };
             start_group(&later, 0, &loaded, None).execute(Command::Load).unwrap();

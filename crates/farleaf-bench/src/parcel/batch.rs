@@ -1,14 +1,15 @@
 //! Identifies the entries of a page, and creates those of loads and requests, a batch at a time.
 //!
-//! Finding the entry of one key is a long chain of dependent hashes and divisions. The chains of
-//! different keys are independent, so a batch is split into columns and the compiler vectorizes them.
+//! An entry is a long chain of dependent hashes and divisions. The chains of different entries are independent, so
+//! a batch is split into columns and the compiler vectorizes them. A page is compared with a *run*: the generated
+//! entries with consecutive indexes, from that of its lowest key on.
 
 use std::ops::Range;
 
 use farleaf::Entries;
 use multiversion::multiversion;
 
-use super::depot::{Depot, EntryHead, HeadWords, TickShare};
+use super::depot::{Depot, EntryHead, HeadWords};
 use super::history::History;
 use crate::hash::HashStream;
 use crate::scenario::EntryId;
@@ -19,59 +20,73 @@ pub(super) const BATCH_LENGTH: usize = 64;
 /// The words of a vector register.
 pub(super) const LANE_COUNT: usize = 8;
 
+/// A run needs the ticks of both of its neighbors.
+const NEIGHBOR_COUNT: usize = 2;
+const COLUMN_LENGTH: usize = BATCH_LENGTH + LANE_COUNT;
+/// A further run for a page has at most this many entries for each that the page had in the run before.
+const MAX_RUN_SPARSITY: usize = 4;
+
 /// The entries of a batch, in columns.
 #[repr(align(64))]
 pub(super) struct Batch {
     /// A column for each field of an [`EntryHead`], or of [`HeadWords`].
-    words: [[u64; BATCH_LENGTH]; 4],
+    words: [[u64; COLUMN_LENGTH]; 4],
+    /// Those of a run, from its lower neighbor on.
+    hashes: [HashStream; COLUMN_LENGTH + LANE_COUNT],
+    ticks: [f64; COLUMN_LENGTH + LANE_COUNT],
     /// The index of each entry, or -1 if its head is not that of a version 0.
-    indexes: [i64; BATCH_LENGTH],
-    /// For the two entries that each head may be: their hashes and their ticks.
-    candidate_hashes: [[HashStream; BATCH_LENGTH]; 2],
-    candidate_ticks: [[f64; BATCH_LENGTH]; 2],
-    tick_shares: [TickShare; BATCH_LENGTH],
-    depots: [u64; BATCH_LENGTH],
-    weights: [f64; BATCH_LENGTH],
+    indexes: [i64; COLUMN_LENGTH],
+    depots: [u64; COLUMN_LENGTH],
+    weights: [f64; COLUMN_LENGTH],
 }
 
-/// Rounds up to whole vectors within a batch. With `next_multiple_of`, the compiler keeps a bounds
+/// The entries of the columns that a page has not passed.
+#[derive(Default)]
+struct Run {
+    first_index: i64,
+    positions: Range<usize>,
+    /// The entries of the page that were left when the run was created.
+    page_count: usize,
+}
+
+/// Rounds up to whole vectors within a column. With `next_multiple_of`, the compiler keeps a bounds
 /// check in the loop, and then runs the last 8 iterations in scalar code.
 #[inline(always)]
 fn round_to_lanes(length: usize) -> usize {
-    length.div_ceil(LANE_COUNT).min(BATCH_LENGTH / LANE_COUNT) * LANE_COUNT
+    length.div_ceil(LANE_COUNT).min(COLUMN_LENGTH / LANE_COUNT) * LANE_COUNT
 }
 
-/// Copies the words of each entry into the columns. Inlining would leave this loop too few registers.
-#[inline(never)]
-fn load_heads<'a>(
+/// Fills the columns with the heads of at least `length` entries from `first_index` on, or with their [`HeadWords`]
+/// if `is_encoded`. Returns their number.
+///
+/// Each step is a loop of its own. A longer chain of dependent instructions fills the processor's scheduler, so
+/// that the vectors no longer overlap.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2+bmi2"))]
+fn create_run(
     batch: &mut Batch,
     depot: &Depot,
-    entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-) {
-    for (position, (key, value)) in (0..BATCH_LENGTH).zip(entries) {
-        match depot.load_head_words(key, value) {
-            Some(words) => batch.set_words(position, words),
-            None => batch.words[0][position] = 0,
-        }
+    first_index: u64,
+    length: usize,
+    is_encoded: bool,
+) -> usize {
+    let positions = 0..round_to_lanes(length + NEIGHBOR_COUNT);
+    let get_index = |position: usize| (first_index + position as u64).wrapping_sub(1);
+    positions.clone().for_each(|it| batch.hashes[it] = depot.get_hashes(get_index(it)));
+    positions.clone().for_each(|it| batch.ticks[it] = batch.hashes[it].get_vector_fraction(0));
+    positions
+        .clone()
+        .for_each(|it| batch.ticks[it] = depot.get_tick(get_index(it), batch.ticks[it]));
+    if first_index == 0 {
+        batch.ticks[0] = -1.0;
     }
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2+bmi2"))]
-fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: Range<usize>) {
-    let length = positions.len().min(BATCH_LENGTH);
-    load_heads(batch, depot, page.iter_range(positions));
-    // A vector loop evaluates both sides of a branch, and so would divide by a resolution of 1.
-    match depot.with_unit_resolution() {
-        Some(depot) => batch.identify_words(&depot, length),
-        None => batch.identify_words(depot, length),
+    for position in positions.clone() {
+        let ticks = std::array::from_fn(|offset| batch.ticks[position + offset]);
+        batch.set_head(position, depot.assemble_head(ticks, batch.hashes[position + 1]));
     }
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
-fn create_heads(batch: &mut Batch, depot: &Depot, first_index: u64) {
-    for position in 0..BATCH_LENGTH {
-        batch.set_head(position, depot.create_head(first_index + position as u64));
+    if is_encoded {
+        positions.clone().for_each(|it| batch.set_words(it, depot.encode_head(batch.get_head(it))));
     }
+    positions.end - NEIGHBOR_COUNT
 }
 
 /// Creates the head of the entry at each of `batch.indexes`, in the depot of the same position.
@@ -105,13 +120,12 @@ pub(super) fn compute_insert_times(
 
 impl Batch {
     pub(super) const EMPTY: Self = Self {
-        words: [[0; BATCH_LENGTH]; 4],
-        indexes: [0; BATCH_LENGTH],
-        candidate_hashes: [[HashStream::ZERO; BATCH_LENGTH]; 2],
-        candidate_ticks: [[0.0; BATCH_LENGTH]; 2],
-        tick_shares: [TickShare::WHOLE; BATCH_LENGTH],
-        depots: [0; BATCH_LENGTH],
-        weights: [1.0; BATCH_LENGTH],
+        words: [[0; COLUMN_LENGTH]; 4],
+        hashes: [HashStream::ZERO; COLUMN_LENGTH + LANE_COUNT],
+        ticks: [0.0; COLUMN_LENGTH + LANE_COUNT],
+        indexes: [0; COLUMN_LENGTH],
+        depots: [0; COLUMN_LENGTH],
+        weights: [1.0; COLUMN_LENGTH],
     };
 
     #[inline(always)]
@@ -124,42 +138,66 @@ impl Batch {
         self.words.iter_mut().zip(words).for_each(|(column, word)| column[position] = word);
     }
 
-    /// Each step is a loop of its own. A longer chain of dependent instructions fills the processor's scheduler, so
-    /// that the vectors no longer overlap.
+    /// Returns whether the entry at `position` of a run has `words`.
     #[inline(always)]
-    fn identify_words(&mut self, depot: &Depot, length: usize) {
-        let positions = 0..round_to_lanes(length);
-        for position in positions.clone() {
-            let head = depot.parse_head(self.get_words(position));
-            self.set_head(position, head);
-            self.indexes[position] = depot.find_first_candidate(head.tick);
+    fn has_words(&self, position: usize, words: HeadWords) -> bool {
+        let get_difference = |column: usize| self.words[column][position] ^ words[column];
+        get_difference(0) | get_difference(1) | get_difference(2) | get_difference(3) == 0
+    }
+
+    /// Sets `self.indexes` for the entries at `positions` of `page`, which it visits in the order of their keys.
+    #[inline(never)]
+    fn match_runs<const IS_REVERSE: bool>(
+        &mut self,
+        depot: &Depot,
+        page: &Entries,
+        positions: Range<usize>,
+    ) {
+        let (mut entries, mut run) = (page.iter_range(positions).enumerate(), Run::default());
+        let (mut first_index, mut next, mut end) = (0, 0, 0);
+        while let Some((position, (key, value))) =
+            if IS_REVERSE { entries.next_back() } else { entries.next() }
+        {
+            self.indexes[position] = match depot.load_head_words(key, value) {
+                Some(words) if next < end.min(COLUMN_LENGTH) && self.has_words(next, words) => {
+                    next += 1;
+                    first_index + next as i64 - 1
+                }
+                _ => {
+                    run.positions.start = next;
+                    let index = self.seek_entry(depot, &mut run, (key, value), entries.len() + 1);
+                    (first_index, next, end) =
+                        (run.first_index, run.positions.start, run.positions.end);
+                    index.unwrap_or(-1)
+                }
+            };
         }
-        for candidate in 0..2 {
-            let get_index = |position: usize| (self.indexes[position] + candidate as i64) as u64;
-            let (hashes, ticks) =
-                (&mut self.candidate_hashes[candidate], &mut self.candidate_ticks[candidate]);
-            positions.clone().for_each(|it| hashes[it] = depot.get_hashes(get_index(it)));
-            positions.clone().for_each(|it| ticks[it] = hashes[it].get_fraction(0));
-            positions.clone().for_each(|it| ticks[it] = depot.get_tick(get_index(it), ticks[it]));
-        }
-        for position in positions.clone() {
-            let ([left, right], head) = (&mut self.candidate_hashes, self.words[0][position]);
-            let [has_left, has_right] =
-                [0, 1].map(|it| self.candidate_ticks[it][position] == head as i64 as f64);
-            let share = TickShare::for_id(self.words[1][position], has_left, has_right);
-            let (index, is_right) = (self.indexes[position], share.is_second() | !has_left);
-            let is_found = (index >= 0) & (has_left | has_right);
-            self.indexes[position] = if is_found { index + i64::from(is_right) } else { -1 };
-            left[position] = left[position].replace_if(is_right, right[position]);
-            self.tick_shares[position] = share;
-        }
-        for position in positions {
-            let (head, hashes) = (self.get_head(position), self.candidate_hashes[0][position]);
-            let expected = depot.assemble_head(head.tick, hashes, self.tick_shares[position]);
-            self.indexes[position] |= -i64::from(head.id != expected.id)
-                | -i64::from(head.value_words[0] != expected.value_words[0])
-                | -i64::from(head.value_words[1] != expected.value_words[1]);
-        }
+    }
+
+    /// Advances `run` past the entry that is the first of `page_count` remaining ones, and replaces `run` if it ends
+    /// before. Returns the index of the entry, if it has the head of a version 0.
+    #[inline(never)]
+    fn seek_entry(
+        &mut self,
+        depot: &Depot,
+        run: &mut Run,
+        (key, value): (&[u8], &[u8]),
+        page_count: usize,
+    ) -> Option<i64> {
+        let words = depot.load_head_words(key, value)?;
+        let get_key = |[timestamp, id, ..]: HeadWords| [timestamp, id].map(u64::from_be);
+        let seek_key = |batch: &Self, run: &mut Run| {
+            run.positions.find(|&position| get_key(batch.get_words(position)) >= get_key(words))
+        };
+        let position = seek_key(self, run).or_else(|| {
+            let first_index = depot.find_first_candidate(depot.parse_key(key)?.0)?;
+            let passed_count = run.page_count.checked_sub(page_count).unwrap_or(page_count);
+            let length = page_count.min(passed_count * MAX_RUN_SPARSITY) + 1;
+            let positions = 0..create_run(self, depot, first_index, length, true);
+            *run = Run { first_index: first_index as i64, positions, page_count };
+            seek_key(self, run)
+        })?;
+        self.has_words(position, words).then_some(run.first_index + position as i64)
     }
 
     #[inline(always)]
@@ -186,7 +224,7 @@ impl Batch {
             return false;
         }
         for first_index in indexes.clone().step_by(BATCH_LENGTH) {
-            create_heads(self, depot, first_index);
+            create_run(self, depot, first_index, BATCH_LENGTH, false);
             for position in 0..BATCH_LENGTH.min((indexes.end - first_index) as usize) {
                 depot.append_head(self.get_head(position), entries);
             }
@@ -213,19 +251,23 @@ impl Batch {
 
     /// Returns, for the entry at each of at most [`BATCH_LENGTH`] `positions` of `page`, its index
     /// if it is byte for byte version 0 of a generated entry. A negative number means that it may
-    /// or may not be one.
+    /// or may not be one. The keys descend if `is_reverse`.
     #[inline]
     pub(super) fn identify_inserts(
         &mut self,
         depot: &Depot,
         page: &Entries,
         positions: Range<usize>,
+        is_reverse: bool,
     ) -> &[i64] {
         let length = positions.len();
         if !depot.has_short_ticks() {
             return &[-1; BATCH_LENGTH][..length];
         }
-        identify_heads(self, depot, page, positions.clone());
+        match is_reverse {
+            true => self.match_runs::<true>(depot, page, positions.clone()),
+            false => self.match_runs::<false>(depot, page, positions.clone()),
+        }
         if !depot.is_head_complete() {
             for (index, position) in self.indexes.iter_mut().zip(positions) {
                 let (key, value) = (page.get_key(position), page.get_value(position));

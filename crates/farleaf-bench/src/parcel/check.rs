@@ -9,11 +9,12 @@ use crate::hash::HashStream;
 use crate::scenario::{EntryId, WriteId};
 use crate::view::{Problem, View, Violation};
 
-/// The indexes whose absence may be wrong: all in `start..required_end`, and from there up to `end`
-/// those that this generator writes.
+/// The indexes whose absence may be wrong: all in `start..required_end`, and from there those that are inserted
+/// before their timestamps up to `early_end`, and those that this generator writes up to `end`.
 pub(super) struct Suspects {
     start: u64,
     required_end: u64,
+    early_end: u64,
     end: u64,
 }
 
@@ -120,21 +121,23 @@ impl<'a> Checker<'a> {
         })
     }
 
-    /// Returns an index from which no insert precedes `time`.
-    fn estimate_first_uninserted(&self, time: f64) -> u64 {
-        let timestamp = time - self.history.insert_delay.start + self.history.tick_seconds;
+    /// Returns an index from which no insert with at least `min_delay` is required.
+    fn estimate_required_end(&self, min_delay: f64) -> u64 {
+        let timestamp = self.view.required_before - min_delay + self.history.tick_seconds;
         ((timestamp * self.depot.rate) as u64).saturating_add(2 + self.depot.get_max_displacement())
     }
 
     pub(super) fn find_suspects(&self) -> Suspects {
         let deleted_before = self.history.get_all_deleted_time(self.view.permitted_before);
         let removed_before = deleted_before.max(self.view.trim.permitted_before);
-        let required_end = self.estimate_first_uninserted(self.view.required_before);
+        let early_end = self.estimate_required_end(self.history.insert_delay.start);
+        let punctual_end = self.estimate_required_end(self.history.get_insert_delay(false).start);
         let acknowledged_end = self.view.own_writes.get_acknowledged_end(self.depot.id);
         Suspects {
             start: self.depot.find_first_at(removed_before),
-            required_end,
-            end: required_end.max(acknowledged_end),
+            required_end: punctual_end.min(early_end),
+            early_end,
+            end: early_end.max(acknowledged_end),
         }
     }
 
@@ -152,6 +155,9 @@ impl<'a> Checker<'a> {
         let required_end = suspects.required_end.clamp(start, end);
         let share = self.view.own_writes.share;
         self.check_all_absent(start..required_end, 1)?;
+        (required_end..suspects.early_end.min(end))
+            .filter(|&index| self.history.is_early(self.depot.get_hashes(index)))
+            .try_for_each(|index| self.check_absent(self.depot.get_entry(index)))?;
         self.check_all_absent(share.find_own_index(self.get_id(required_end))..end, share.count)
     }
 

@@ -43,24 +43,16 @@ pub(super) type HeadWords = [u64; 4];
 /// The ids of a tick that one of its entries may have: all, the first half or the second half. It is a word, so that
 /// loops over it are vectorized.
 #[derive(Clone, Copy)]
-pub(super) struct TickShare(u64);
+struct TickShare(u64);
 
 impl TickShare {
-    pub(super) const WHOLE: Self = Self(0);
-
     #[inline(always)]
     fn new(is_shared: bool, is_second: bool) -> Self {
         Self(u64::from(is_shared) + u64::from(is_shared & is_second))
     }
 
-    /// Returns the share that has `id`, given which of two consecutive entries have its tick.
     #[inline(always)]
-    pub(super) fn for_id(id: u64, has_left: bool, has_right: bool) -> Self {
-        Self::new(has_left & has_right, id >= HALF_SPAN)
-    }
-
-    #[inline(always)]
-    pub(super) fn is_second(self) -> bool {
+    fn is_second(self) -> bool {
         self.0 == 2
     }
 
@@ -127,12 +119,6 @@ impl Depot {
             parcel_id_bytes: workload.parcel_id_bytes,
             value_bytes: workload.value_bytes,
         }
-    }
-
-    /// Returns a copy in which the compiler knows the resolution, if that is 1 µs.
-    #[inline(always)]
-    pub(super) fn with_unit_resolution(&self) -> Option<Self> {
-        (self.resolution_us == 1).then_some(Self { resolution_us: 1, ..*self })
     }
 
     /// Returns whether a tick overlaps the intervals of at most two indexes, rounding included.
@@ -296,7 +282,7 @@ impl Depot {
 
     /// Returns the tick of `key` and the first 8 bytes of its parcel id.
     #[inline]
-    fn parse_key(&self, key: &[u8]) -> Option<(i64, u64)> {
+    pub(super) fn parse_key(&self, key: &[u8]) -> Option<(i64, u64)> {
         let (prefix, rest) = key.split_first_chunk()?;
         let (timestamp, rest) = rest.split_first_chunk()?;
         let id = u64::from_be_bytes(*rest.first_chunk()?);
@@ -361,24 +347,12 @@ impl Depot {
         is_valid.then_some(words.map(|word| u64::from_ne_bytes(*word)))
     }
 
-    /// Returns the head with `words`. Its tick is negative if the timestamp is none of a tick. It
-    /// has no branch that depends on `words`.
+    /// Returns the words that [`Depot::load_head_words`] finds in the entry with `head`.
     #[inline(always)]
-    pub(super) fn parse_head(&self, words: HeadWords) -> EntryHead {
-        let [timestamp, id, first, last] = words.map(u64::from_be);
-        let offset = timestamp.wrapping_sub(FIRST_TIMESTAMP);
-        let mut tick = offset;
-        if self.resolution_us != 1 {
-            tick = convert_integer(offset as i64 as f64 / self.resolution_us as i64 as f64);
-        }
-        let is_valid =
-            (offset < MAX_TIMESTAMP_OFFSET) & (self.get_timestamp(tick as i64) == timestamp);
-        let second = last.unbounded_shl(self.count_padding_bits());
-        EntryHead {
-            tick: if is_valid { tick as i64 } else { -1 },
-            id,
-            value_words: [first, second],
-        }
+    pub(super) fn encode_head(&self, head: EntryHead) -> HeadWords {
+        let ([first, second], bit_count) = (head.value_words, self.count_padding_bits());
+        let last = first.unbounded_shl(u64::BITS - bit_count) | second.unbounded_shr(bit_count);
+        [self.get_timestamp(head.tick), head.id, first, last].map(u64::to_be)
     }
 
     /// Returns the number of bits of an [`EntryHead`] that are beyond the shortest value.
@@ -387,45 +361,45 @@ impl Depot {
         8 * VALUE_HEAD_BYTES.saturating_sub(self.value_bytes[0]) as u32
     }
 
-    /// Returns the first of the two indexes that may have `tick`, or -1 if it is negative or may have more than two
-    /// entries. It has no branch that depends on `tick`.
-    #[inline(always)]
-    pub(super) fn find_first_candidate(&self, tick: i64) -> i64 {
+    /// Returns the first of the two indexes that may have `tick`, unless it may have more than two entries.
+    #[inline]
+    pub(super) fn find_first_candidate(&self, tick: i64) -> Option<u64> {
         let start = tick as f64 * self.entries_per_tick;
-        let first = (start * (1.0 - 1e-14)).floor();
-        let is_pair = (start + self.entries_per_tick) * (1.0 + 1e-14) < first + 2.0;
-        if is_pair & (tick >= 0) { convert_integer(first) as i64 } else { -1 }
+        let first = (start * (1.0 - 1e-14)) as i64;
+        ((start + self.entries_per_tick) * (1.0 + 1e-14) < first as f64 + 2.0)
+            .then_some(first as u64)
     }
 
     /// Returns the tick of the evenly spaced entry `index`, whose first hash is `fraction`.
     #[inline(always)]
     pub(super) fn get_tick(&self, index: u64, fraction: f64) -> f64 {
-        self.convert_to_ticks(index as i64 as f64 + fraction).floor()
+        self.convert_to_ticks(convert_to_float(index) + fraction).floor()
     }
 
     /// Returns the head of version 0 of entry `index`, in a depot with short ticks. It has no branch
     /// that depends on `index`.
     #[inline(always)]
     pub(super) fn create_head(&self, index: u64) -> EntryHead {
-        let get_tick = |index| self.get_exact_tick(index, self.get_hashes(index)).floor();
-        let (tick, hashes) = (get_tick(index), self.get_hashes(index));
-        let is_second = (get_tick(index.wrapping_sub(1)) == tick) & (index > 0);
-        let is_shared = is_second | (get_tick(index.wrapping_add(1)) == tick);
-        self.assemble_head(
-            convert_integer(tick) as i64,
-            hashes,
-            TickShare::new(is_shared, is_second),
-        )
+        let get_tick = |index| self.get_tick(index, self.get_hashes(index).get_vector_fraction(0));
+        let lower_tick = get_tick(index.wrapping_sub(1));
+        let ticks = [
+            if index > 0 { lower_tick } else { -1.0 },
+            get_tick(index),
+            get_tick(index.wrapping_add(1)),
+        ];
+        self.assemble_head(ticks, self.get_hashes(index))
     }
 
-    /// Returns the head of version 0 of an entry that has `share` of the ids of its tick.
+    /// Returns the head of version 0 of the entry with `hashes`, from its tick and those of its neighbors.
     #[inline(always)]
     pub(super) fn assemble_head(
         &self,
-        tick: i64,
+        [lower_tick, tick, upper_tick]: [f64; 3],
         hashes: HashStream,
-        share: TickShare,
     ) -> EntryHead {
+        let is_second = lower_tick == tick;
+        let share = TickShare::new(is_second | (upper_tick == tick), is_second);
+        let tick = convert_integer(tick) as i64;
         let id = share.reduce_id(hashes.get_word(1));
         let position = get_value_position(0);
         let (first, second) = (hashes.get_word(position + 1), hashes.get_word(position + 2));
@@ -500,6 +474,13 @@ impl Depot {
 #[inline(always)]
 fn convert_integer(integer: f64) -> u64 {
     (integer + (1u64 << 52) as f64).to_bits() & ((1 << 52) - 1)
+}
+
+/// Reverses [`convert_integer`].
+#[inline(always)]
+fn convert_to_float(integer: u64) -> f64 {
+    const BASE: f64 = (1u64 << 52) as f64;
+    f64::from_bits(BASE.to_bits() | integer) - BASE
 }
 
 #[inline]

@@ -119,6 +119,13 @@ impl History {
         self.mix.late_ratio > 0.0 && hashes.get_fraction(5) < self.mix.late_ratio
     }
 
+    /// Returns whether the insert of an entry precedes its punctual time. It has no branch.
+    #[inline(always)]
+    pub(super) fn is_early(&self, hashes: HashStream) -> bool {
+        let [min, max] = self.mix.late_delay_s;
+        self.is_late(hashes) & (min + hashes.get_fraction(6) * (max - min) < 0.0)
+    }
+
     /// Returns the time by which the insert of an entry follows its punctual time.
     #[inline(always)]
     pub(super) fn get_late_delay(&self, hashes: HashStream) -> f64 {

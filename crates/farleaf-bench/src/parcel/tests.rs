@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::*;
+use crate::hash::HashStream;
 use crate::hash::mix;
 use crate::scenario::Kind;
 use crate::view::{OptionalWrites, OwnWrites, Problem, TrimBounds};
@@ -222,7 +223,7 @@ fn batch_creates_and_identifies_exactly_the_unchanged_inserts() {
         let mut identify_insert = |key: &[u8], value: &[u8]| {
             let mut page = Entries::default();
             page.push(key, value);
-            batch.identify_inserts(depot, &page, 0..1)[0]
+            batch.identify_inserts(depot, &page, 0..1, false)[0]
         };
         for index in (0..300).chain(3_000_000_000..3_000_000_100) {
             let entry = depot.get_entry(index);
@@ -241,6 +242,31 @@ fn batch_creates_and_identifies_exactly_the_unchanged_inserts() {
                 assert!(identify_insert(key, value) < 0, "{changes:?}, entry {index}, bit {bit}");
             }
         }
+    }
+}
+
+#[test]
+fn batch_identifies_the_inserts_of_a_page_with_gaps_and_changed_values() {
+    let history = History::new(&create_mix("single-tail", &["event_rate = 900_000"]), 1.0);
+    let (depot, mut batch) = (&history.get_depot(0), Batch::EMPTY);
+    for seed in 0..2000 {
+        let (random, is_reverse) = (HashStream::new(0, seed), seed % 2 == 0);
+        let mut indexes = vec![random.get_length(0, [0, 3]) as u64];
+        for position in 1..random.get_length(1, [1, BATCH_LENGTH]) {
+            let max_gap = [1, 2, 10, 1000][seed as usize / 2 % 4];
+            let gap = random.get_length(1 + position as u64, [1, max_gap]);
+            indexes.push(indexes[position - 1] + gap as u64);
+        }
+        if is_reverse {
+            indexes.reverse();
+        }
+        let (mut page, mut expected) = (Entries::default(), Vec::new());
+        for entry in indexes.into_iter().map(|index| depot.get_entry(index)) {
+            let version = u8::from(random.get_fraction(100 + entry.index) < 0.1);
+            page.push(&depot.create_key(entry, false), &depot.create_value(entry, version));
+            expected.push(if version == 0 { entry.index as i64 } else { -1 });
+        }
+        assert_eq!(batch.identify_inserts(depot, &page, 0..page.len(), is_reverse), expected);
     }
 }
 

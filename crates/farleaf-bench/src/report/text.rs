@@ -9,6 +9,7 @@ use crate::counters::join_counts;
 use crate::fault::FaultKind;
 use crate::trace::TraceTables;
 use crate::units::format_count;
+use crate::usage::Breakdown;
 
 const MIN_REPORTED_DRAIN_SECONDS: f64 = 1.0;
 
@@ -40,6 +41,16 @@ impl Display for StepReport {
 
 fn write_field(output: &mut Formatter<'_>, name: &str, value: impl Display) -> Result {
     writeln!(output, "{name:<14}{value}")
+}
+
+fn write_breakdown(output: &mut Formatter<'_>, breakdown: Option<&Breakdown>) -> Result {
+    let mut rows = breakdown.into_iter().flat_map(Breakdown::list_rows);
+    rows.try_for_each(|(name, value)| write_field(output, name, value))
+}
+
+fn write_pass(output: &mut Formatter<'_>, name: &str, pass: &PassReport) -> Result {
+    write_field(output, name, pass)?;
+    write_breakdown(output, pass.breakdown.as_ref())
 }
 
 impl StepReport {
@@ -101,6 +112,8 @@ impl StepReport {
                 format_args!("{range_deletes}, at most {range_delete_max_ms:.1} ms"),
             )?;
         }
+        self.waits.iter().try_for_each(|waits| write_field(output, "Mean waits", waits))?;
+        write_breakdown(output, self.breakdown.as_ref())?;
         if !self.events.is_empty() {
             write_field(output, "Events", join_counts(self.events.iter()))?;
         }
@@ -218,7 +231,7 @@ impl Display for Report {
         if !self.missing_processes.is_empty() {
             write_field(output, "Missing", format_args!("processes {:?}", self.missing_processes))?;
         }
-        self.load.iter().try_for_each(|load| write_field(output, "Load", load))?;
+        self.load.iter().try_for_each(|load| write_pass(output, "Load", load))?;
         if self.steps.len() > 1 {
             self.steps.iter().try_for_each(|step| write_field(output, "Step", step))?;
         }
@@ -239,7 +252,7 @@ impl Display for Report {
                 format_args!("epoch {epoch}, {sessions_lost} sessions lost"),
             )?;
         }
-        self.full_scan.iter().try_for_each(|scan| write_field(output, "Full scan", scan))?;
+        self.full_scan.iter().try_for_each(|scan| write_pass(output, "Full scan", scan))?;
         if let Some(check) = &self.check {
             let summary = format_args!(
                 "{} problems, {} leaked nodes, {} locked nodes; nodes by level {:?}",

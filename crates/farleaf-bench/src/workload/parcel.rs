@@ -49,6 +49,8 @@ pub(crate) struct ParcelMix {
     pub(crate) late_delay_s: [f64; 2],
     pub(crate) update_interval_s: f64,
     pub(crate) retention: f64,
+    #[serde(default)]
+    pub(crate) trims_history: bool,
     pub(crate) read_history_s: Option<f64>,
     pub(crate) lookup_cold_ratio: f64,
     #[serde(deserialize_with = "deserialize_pair")]

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -20,6 +20,8 @@ const MAX_DEFAULT_THREADS: usize = 8;
 const TIMEOUT_HELP: &str = "The time after which a command fails. A write in flight gets a fifth more. \
                             Keep the sum below the timeout of the clients";
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Freed memory is purged for this long after large buffers. It covers the shrinking of idle connections.
+const PURGE_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Args)]
 #[command(mut_arg("timeout", |argument| argument.default_value("1500ms").help(TIMEOUT_HELP)))]
@@ -83,8 +85,16 @@ impl Arguments {
             ..defaults
         })?;
         announce_addresses(server.get_address(), server.get_metrics_address());
+        let mut purge_until = Instant::now();
         while !signals.poll_signal() {
             ensure!(!server.is_pool_lost(), JoinError::PoolLost);
+            if server.take_large_buffer_flag() {
+                purge_until = Instant::now() + PURGE_DURATION;
+            }
+            if Instant::now() < purge_until {
+                #[cfg(feature = "mimalloc")]
+                crate::allocator::purge_freed_memory();
+            }
             thread::sleep(STOP_POLL_INTERVAL);
         }
         server.shutdown();

@@ -32,7 +32,7 @@ fn a_short_run_breaks_no_promise() {
 
 #[test]
 fn graceful_restarts_and_old_images_break_no_promise() {
-    for kind in ["rolling-restart", "old-image"] {
+    for kind in ["rolling-restart", "unready-restart", "old-image"] {
         let (report, _) = run_chaos(&["--duration=3s", &format!("--faults={kind}")], 0);
         assert!(report["violations"] == 0 && report["faults"] != 0, "{report}");
     }

@@ -12,7 +12,7 @@ const MAX_CHUNK_COUNT: usize = 64;
 pub(super) const MAX_INPUT_BYTES: usize = MAX_CHUNK_COUNT * CHUNK_BYTES;
 
 /// For each length up to that of a chunk, the mask of as many leading bytes of a little-endian chunk.
-pub const LEADING_BYTE_MASKS: [u128; CHUNK_BYTES + 1] = {
+const LEADING_BYTE_MASKS: [u128; CHUNK_BYTES + 1] = {
     let (mut masks, mut length) = ([0; CHUNK_BYTES + 1], 1);
     while length <= CHUNK_BYTES {
         masks[length] = masks[length - 1] << 8 | 0xff;

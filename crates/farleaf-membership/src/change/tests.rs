@@ -288,6 +288,33 @@ fn a_readmission_forgets_the_earlier_replicas_of_its_shards_only_if_its_own_are_
 }
 
 #[test]
+fn a_change_that_cancels_an_early_catch_up_removes_the_returned_member() {
+    let pool = create_pool(&[64 << 20; 6]);
+    let Member { address, incarnation, .. } = pool.members[0].clone();
+    let servers = vec![(address, incarnation)];
+    let catch_up = Change::CatchUp { servers, adds_shards: false, is_early: true };
+    let pool = pool.apply(&create_eviction(0)).unwrap().apply(&catch_up).unwrap();
+    let recovery = Change::Recover {
+        owner: 1,
+        missing_mask: 1,
+        successors: Vec::new(),
+        has_all_shards: false,
+        is_epoch_unused: false,
+    };
+    let moving = pool.apply(&Change::StartMoves).unwrap();
+    for configuration in [&pool, &moving] {
+        assert!(configuration.find_member(incarnation).is_some());
+        for change in [&create_eviction(0), &recovery] {
+            let next = configuration.apply(change).unwrap();
+            assert_eq!(next.find_member(incarnation), None, "{change:?}");
+            assert_eq!(next.find_former_member(incarnation), Some(0), "{change:?}");
+        }
+    }
+    let next = moving.apply(&Change::Advance).unwrap().apply(&create_eviction(0)).unwrap();
+    assert!(next.find_member(incarnation).is_some());
+}
+
+#[test]
 fn backups_go_first_to_the_shards_without_a_copy_on_a_former_member() {
     let mut pool = create_pool(&[64 << 20; 5]);
     for _ in 0..2 {

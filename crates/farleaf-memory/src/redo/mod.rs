@@ -143,6 +143,12 @@ impl RedoLog {
         self.wake_all();
     }
 
+    /// Combines [`RedoLog::confirm_position`] and [`RedoLog::set_position_limit`], and wakes each event loop once.
+    pub(crate) fn confirm_with_limit(&self, position: u64, position_limit: u64) {
+        self.position_limit.store(position_limit, Release);
+        self.confirm_position(position);
+    }
+
     /// Returns whether new frames must wait for a higher [`RedoLog::set_position_limit`].
     #[inline]
     pub fn is_full(&self) -> bool {

@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{RwLock, RwLockReadGuard};
 use std::time::Duration;
 
-use farleaf_fabric::control::{MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT};
+use farleaf_fabric::control::{
+    MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT, SnapshotPriority,
+};
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{SnapshotId, Timestamp};
 
@@ -24,6 +26,7 @@ const NO_PANIC: &str = "no thread panics with the lock of the snapshots";
 
 struct Snapshot {
     id: SnapshotId,
+    priority: SnapshotPriority,
     /// `None` once it has run out of memory.
     contents: Option<PreservedRanges>,
     is_confirmed: bool,
@@ -103,18 +106,23 @@ impl Snapshots {
     /// Preserves `ranges` of `data`. No verb may be running.
     pub(crate) fn start_snapshot(
         &self,
-        id: SnapshotId,
+        (id, priority): (SnapshotId, SnapshotPriority),
         (data, ranges): (&Words, &[Range<u64>]),
         now: Timestamp,
     ) -> Result<(), Refusal> {
+        let max_count = match priority {
+            SnapshotPriority::Low => MAX_LOW_PRIORITY_SNAPSHOTS,
+            SnapshotPriority::Normal => MAX_SNAPSHOTS,
+        };
         self.update_list(now, |list| {
-            if list.len() == MAX_SNAPSHOTS || list.iter().any(|snapshot| snapshot.id == id) {
+            if list.len() >= max_count || list.iter().any(|snapshot| snapshot.id == id) {
                 return Err(Refusal::NoFreeSlot);
             }
             let contents = PreservedRanges::new(data, ranges, self.max_bytes);
             let contents = Some(contents.map_err(|_| Refusal::SnapshotOutOfMemory)?);
             list.push(Snapshot {
                 id,
+                priority,
                 contents,
                 is_confirmed: false,
                 expires_at: now + SNAPSHOT_TIMEOUT,
@@ -160,16 +168,18 @@ impl Snapshots {
     }
 
     /// It must precede each change of `length` bytes at `offset` of `data`. At the limit on memory, the
-    /// largest snapshot ends.
+    /// largest snapshot of the lowest priority ends.
     #[cold]
     pub(crate) fn preserve_bytes(&self, data: &Words, offset: u64, length: usize) {
         let list = self.read_list();
         let contents = list.iter().filter_map(|snapshot| snapshot.contents.as_ref());
         contents.for_each(|it| it.preserve_words(data, convert_to_words(offset, length)));
         if sum_used_bytes(&list) > self.max_bytes {
-            let largest =
-                list.iter().filter_map(Snapshot::get_contents).max_by_key(|it| it.get_used_bytes());
-            largest.inspect(|contents| contents.mark_exhausted());
+            let live = list.iter().filter_map(|it| Some((it.priority, it.get_contents()?)));
+            let largest = live.max_by_key(|(priority, contents)| {
+                (*priority == SnapshotPriority::Low, contents.get_used_bytes())
+            });
+            largest.inspect(|(_, contents)| contents.mark_exhausted());
         }
     }
 

@@ -19,6 +19,8 @@ use crate::redo::PAGE_BYTES;
 
 /// The most pages of one read or write.
 pub(crate) const BATCH_PAGES: usize = 128;
+/// A thread that is woken for a part of a batch spins afterwards, on the cores of the event loops.
+const MIN_WRITES_PER_THREAD: usize = 8;
 
 /// The slot of a page plus 1 in the high half, and its checksum in the low half. A page of zeros has no
 /// slot, and the pointer 0.
@@ -170,7 +172,8 @@ impl PageStore {
             PagePointer::new(slot, page, &self.hash)
         };
         let pointers = (0..page_count).map(add_page).collect();
-        stored_pages.par_chunk_by(|a, b| a.0 + 1 == b.0).try_for_each(|run| {
+        let runs = Vec::from_iter(stored_pages.chunk_by(|a, b| a.0 + 1 == b.0));
+        runs.par_iter().with_min_len(MIN_WRITES_PER_THREAD).try_for_each(|run| {
             let (slot, start) = run[0];
             self.device
                 .write(self.layout.locate_slot(slot), &bytes[start..][..run.len() * PAGE_BYTES])

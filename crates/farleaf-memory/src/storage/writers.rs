@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use farleaf_fabric::SeededBug;
@@ -26,7 +26,6 @@ const CHECKPOINT_START_SHARE: f64 = 0.5;
 const CHECKPOINT_END_SHARE: f64 = 0.8;
 /// A checkpoint writes a batch at least this often, so that it ends even if the log does not grow.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
-const PACING_INTERVAL: Duration = Duration::from_millis(1);
 /// After this time without a record, the log writer seals the log and notices a stop.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 const NO_PANIC: &str = "no thread panics with the state of the writers";
@@ -38,7 +37,8 @@ struct State {
     tail: LogPoint,
     /// The position that the checkpoint waits for.
     awaited_position: u64,
-    is_checkpointing: bool,
+    /// The used share of the ring that the checkpoint thread waits for.
+    awaited_share: Option<f64>,
     is_stopping: bool,
     failure: Option<io::Error>,
 }
@@ -80,7 +80,7 @@ impl Writers {
             head_offset: root.replay_start.offset,
             tail: ring.tail,
             awaited_position: 0,
-            is_checkpointing: false,
+            awaited_share: None,
             is_stopping: false,
             failure: None,
         };
@@ -154,6 +154,17 @@ impl Shared {
         if state.is_stopping { Err(io::ErrorKind::Interrupted.into()) } else { Ok(state) }
     }
 
+    /// Returns the state once `share` of the ring is used or after `timeout`, or an error once the threads must stop.
+    fn wait_for_share(&self, share: f64, timeout: Duration) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.lock_state();
+        state.awaited_share = Some(share);
+        let is_waiting =
+            |state: &mut State| !state.is_stopping && self.get_used_share(state) < share;
+        state = self.changed.wait_timeout_while(state, timeout, is_waiting).expect(NO_PANIC).0;
+        state.awaited_share = None;
+        if state.is_stopping { Err(io::ErrorKind::Interrupted.into()) } else { Ok(state) }
+    }
+
     fn stop(&self, failure: Option<io::Error>) {
         let mut state = self.lock_state();
         if !std::mem::replace(&mut state.is_stopping, true) {
@@ -162,16 +173,17 @@ impl Shared {
         self.changed.notify_all();
     }
 
-    /// Applies `update`, and lets frames use the space of the ring that is free afterwards.
+    /// Applies `update`, confirms the durable log, and lets frames use the space of the ring that is free afterwards.
     fn update_state(&self, update: impl FnOnce(&mut State)) {
         let mut state = self.lock_state();
         update(&mut state);
         let free_bytes = self.usable_bytes.saturating_sub(state.get_used_bytes());
-        self.get_log().set_position_limit(state.tail.position + free_bytes.min(MAX_UNSYNCED_BYTES));
+        let position_limit = state.tail.position + free_bytes.min(MAX_UNSYNCED_BYTES);
+        self.get_log().confirm_with_limit(state.tail.position, position_limit);
         self.metrics.log_used_bytes.set(state.get_used_bytes());
         // Most blocks concern no thread that waits.
-        let is_due = self.get_used_share(&state) >= CHECKPOINT_START_SHARE;
-        if state.awaited_position > 0 || (is_due && !state.is_checkpointing) {
+        let is_due = state.awaited_share.is_some_and(|it| self.get_used_share(&state) >= it);
+        if state.awaited_position > 0 || is_due {
             self.changed.notify_all();
         }
     }
@@ -201,7 +213,6 @@ impl Shared {
         let (head_offset, started_at) = (self.lock_state().head_offset, Instant::now());
         let byte_count = ring.append_block(records, head_offset)?;
         let sync_time = started_at.elapsed();
-        self.get_log().confirm_position(ring.tail.position);
         self.update_state(|state| state.tail = ring.tail);
         self.metrics.sync_seconds.observe(sync_time.as_secs_f64());
         self.metrics.log_written_bytes.inc_by(byte_count);
@@ -214,17 +225,13 @@ impl Shared {
         io_threads: &ThreadPool,
     ) -> io::Result<()> {
         loop {
-            let mut state =
-                self.wait_until(|it| self.get_used_share(it) >= CHECKPOINT_START_SHARE)?;
-            state.is_checkpointing = true;
+            let state = self.wait_for_share(CHECKPOINT_START_SHARE, Duration::MAX)?;
             let tail_offset = state.tail.offset;
             let mut pacer = LogPacer { shared: self, start_share: self.get_used_share(&state) };
             drop(state);
             io_threads
                 .install(|| checkpointer.write_checkpoint(&self.memory, tail_offset, &mut pacer))?;
-            self.update_state(|state| {
-                (state.head_offset, state.is_checkpointing) = (tail_offset, false);
-            });
+            self.update_state(|state| state.head_offset = tail_offset);
             self.changed.notify_all();
             self.metrics.checkpoints.inc();
         }
@@ -240,13 +247,9 @@ struct LogPacer<'a> {
 impl Pacer for LogPacer<'_> {
     fn wait_for_turn(&mut self, progress: f64) -> io::Result<()> {
         let due_share = self.start_share + progress * (CHECKPOINT_END_SHARE - self.start_share);
-        let (due_share, started_at) = (due_share.min(CHECKPOINT_END_SHARE), Instant::now());
-        while self.shared.get_used_share(&*self.shared.wait_until(|_| true)?) < due_share
-            && started_at.elapsed() < MAX_BATCH_INTERVAL
-        {
-            thread::sleep(PACING_INTERVAL);
-        }
-        Ok(())
+        self.shared
+            .wait_for_share(due_share.min(CHECKPOINT_END_SHARE), MAX_BATCH_INTERVAL)
+            .map(drop)
     }
 
     fn wait_for_log(&mut self) -> io::Result<u64> {

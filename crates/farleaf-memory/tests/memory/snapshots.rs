@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::control::{Answer, Call, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT};
+use farleaf_fabric::control::{
+    Answer, Call, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT, SnapshotPriority,
+};
 use farleaf_fabric::wire::{PACKET_BYTES, Verb};
 use farleaf_fabric::{Epoch, SnapshotId, Timestamp};
 use farleaf_memory::{Connection, Execution, Memory, Request, Step};
@@ -19,7 +21,11 @@ const SECOND: SnapshotId = SnapshotId(2);
 const RANGE_BYTES: usize = CAPACITY_BYTES as usize / 2;
 
 fn create_start(snapshot: SnapshotId) -> Call {
-    Call::StartSnapshot { snapshot, ranges: Vec::from([0..RANGE_BYTES as u64; 1]) }
+    Call::StartSnapshot {
+        snapshot,
+        priority: SnapshotPriority::Normal,
+        ranges: Vec::from([0..RANGE_BYTES as u64; 1]),
+    }
 }
 
 fn create_snapshot(client: &mut Connection, snapshot: SnapshotId) {
@@ -167,6 +173,20 @@ fn the_largest_snapshot_ends_at_the_limit_on_memory_and_the_write_goes_on() {
 }
 
 #[test]
+fn a_snapshot_of_low_priority_ends_before_a_larger_one() {
+    let (memory, mut client) = create_filled_memory();
+    create_snapshot(&mut client, FIRST);
+    client.write_bytes(locate_data(0), &[2; 768 << 10]);
+    let (priority, ranges) = (SnapshotPriority::Low, Vec::from([0..RANGE_BYTES as u64; 1]));
+    client.run_call(Call::StartSnapshot { snapshot: SECOND, priority, ranges });
+    client.write_bytes(locate_data(0), &[3; 512 << 10]);
+    let refusal = Answer::Refused(Refusal::SnapshotOutOfMemory);
+    assert_eq!(client.run_call(Call::RenewSnapshot { snapshot: SECOND }), refusal);
+    assert_eq!(read_snapshot(&mut client, FIRST, 0, 8), [1; 8]);
+    assert_eq!(memory.measure_snapshots(), (2, 768 << 10));
+}
+
+#[test]
 fn zeros_and_bytes_outside_the_ranges_take_no_memory() {
     let memory = create_memory();
     let mut client = connect(&memory).with_lease(1);
@@ -205,7 +225,8 @@ fn the_number_of_snapshots_is_limited_and_their_ranges_may_be_invalid() {
     let (_memory, mut client) = create_filled_memory();
     for snapshot in (0..MAX_SNAPSHOTS as u64).map(SnapshotId) {
         let ranges = [(8, u64::MAX), (u64::MAX, 3), (0, 0)].map(|(start, end)| start..end).into();
-        assert_eq!(client.run_call(Call::StartSnapshot { snapshot, ranges }), Answer::Done);
+        let start = Call::StartSnapshot { snapshot, priority: SnapshotPriority::Normal, ranges };
+        assert_eq!(client.run_call(start), Answer::Done);
     }
     client.write_bytes(locate_data(CAPACITY_BYTES - 8), &[2; 8]);
     assert_eq!(client.run_call(create_start(SnapshotId(99))), Answer::Refused(Refusal::NoFreeSlot));

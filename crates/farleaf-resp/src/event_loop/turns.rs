@@ -1,6 +1,7 @@
 //! The turns of the connections, and the queues in which they wait for one.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use farleaf::Cause;
@@ -49,6 +50,10 @@ impl EventLoop {
         if self.counters.command_count > command_count {
             let pending_count = connection.pipeline.get_pending_count();
             self.admission.record_commands(&mut connection.account, pending_count, now);
+            // The pool limits the rate of writes, so a poll after one would gain nothing.
+            if self.step.submissions.iter().all(|it| it.request.is_read()) {
+                self.busy_poll.record_arrival(now);
+            }
         }
         self.submit_operations(index);
         self.update_account(index, grant);
@@ -73,6 +78,9 @@ impl EventLoop {
         let (read_start, account) = (connection.get_large_read_start(), &mut connection.account);
         self.admission.set_used_bytes(account, used_bytes);
         self.admission.set_large_reply(account, oversized_bytes, read_start);
+        if self.admission.has_large_buffers() {
+            self.shared.has_large_buffers.store(true, Relaxed);
+        }
     }
 
     /// Arranges the next turn of the connection at `index`, or closes it.

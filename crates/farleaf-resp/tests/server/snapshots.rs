@@ -1,6 +1,6 @@
 //! `SNAPSHOT`.
 
-use farleaf_fabric::control::MAX_SNAPSHOTS;
+use farleaf_fabric::control::{MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS};
 
 use crate::support::*;
 
@@ -37,8 +37,18 @@ fn a_snapshot_has_the_earlier_writes_of_its_pipeline_and_no_later_one() {
 fn a_closed_connection_releases_its_snapshots() {
     let fixture = Fixture::start();
     let [mut owner, mut other] = [(); 2].map(|()| fixture.connect());
-    (0..MAX_SNAPSHOTS).for_each(|_| assert!(owner.run_command("SNAPSHOT CREATE").starts_with('"')));
+    (0..MAX_LOW_PRIORITY_SNAPSHOTS)
+        .for_each(|_| assert!(owner.run_command("SNAPSHOT CREATE").starts_with('"')));
     other.check_script(&[("SNAPSHOT CREATE", "-TRYAGAIN not applied: the pool has its maximum")]);
     drop(owner);
     wait_until(|| other.run_command("SNAPSHOT CREATE").starts_with('"'));
+}
+
+#[test]
+fn resp_clients_leave_room_for_the_snapshot_of_a_dump() {
+    let fixture = Fixture::start();
+    let mut owner = fixture.connect();
+    (0..MAX_SNAPSHOTS).for_each(|_| _ = owner.run_command("SNAPSHOT CREATE"));
+    let client = farleaf::blocking::Client::connect(&fixture.cluster.get_options()).unwrap();
+    client.create_snapshot().unwrap();
 }

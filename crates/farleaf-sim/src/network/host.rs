@@ -40,6 +40,8 @@ pub(super) struct Host {
     pub(super) is_paused: bool,
     /// Added to the transit time of each frame that this host sends.
     pub(super) request_delay: Duration,
+    /// The bytes per second of its own link in both directions together, and when that is next free.
+    pub(super) link_limit: Option<(u64, Timestamp)>,
     /// The same for the frames to one server.
     pub(super) link_delay: Option<(ServerId, Duration)>,
     /// The pipes whose end on this host is open.
@@ -85,6 +87,7 @@ impl Network {
             is_paused: false,
             request_delay: Duration::ZERO,
             link_delay: None,
+            link_limit: None,
             pipes: Vec::new(),
             executed_verb_count: 0,
             rejected_frame_count: 0,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 use fastrand::Rng;
 
-use super::{Network, ServerId};
+use super::{HostId, Network, ServerId};
 
 /// The speed of the link of a server. The messages of both directions queue for it in order.
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +84,21 @@ impl Network {
     pub fn set_inbound_rate(&mut self, server: ServerId, bytes_per_second: Option<u64>) {
         self.servers[server.0].inbound_limit = bytes_per_second
             .map(|bytes_per_second| InboundLimit { bytes_per_second, busy_until: BTreeMap::new() });
+    }
+
+    /// Limits the bytes that `host` sends and receives together.
+    pub fn set_host_rate(&mut self, host: HostId, bytes_per_second: Option<u64>) {
+        self.hosts[host.0].link_limit = bytes_per_second.map(|rate| (rate, self.now));
+    }
+
+    /// Queues a message for the link of `host`, and returns its delay.
+    pub(super) fn occupy_host_link(&mut self, host: HostId, byte_count: usize) -> Duration {
+        let Some((rate, free_at)) = &mut self.hosts[host.0].link_limit else {
+            return Duration::ZERO;
+        };
+        *free_at = self.now.max(*free_at)
+            + Duration::from_nanos(byte_count as u64 * 1_000_000_000 / *rate);
+        *free_at - self.now
     }
 
     /// Queues a request of `pipe` under the inbound rate of its server, and returns its delay. Each other

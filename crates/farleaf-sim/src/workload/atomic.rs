@@ -13,6 +13,8 @@ use super::{Workload, choose};
 const COUNTER_PREFIX: u8 = 254;
 /// Only transfers change these keys.
 const ACCOUNT_PREFIX: u8 = 255;
+/// After `ACCOUNT_PREFIX`, it starts the idempotency keys and their counters. Accounts have a lower byte.
+const ONCE_PREFIX: u8 = 128;
 /// The history checker searches the sums of the unknown increments of a key, so there are few amounts.
 const AMOUNTS: &[i64] = &[1, 1, 1, 2];
 
@@ -38,6 +40,10 @@ pub struct AtomicShape {
     pub resets_counters: bool,
     /// The percentage of the requests that create or read a snapshot.
     pub snapshot_percent: u8,
+    /// That of the counts and the pages of listings.
+    pub enumeration_percent: u8,
+    /// That of the increments with an idempotency key, of which most are sent several times.
+    pub once_percent: u8,
 }
 
 impl AtomicShape {
@@ -50,10 +56,15 @@ impl AtomicShape {
             account_count: choose(random, &[4, 8, 20]),
             counter_count: (concurrency / MAX_REQUESTS_PER_COUNTER).clamp(3, 255) as u8,
             resets_counters: concurrency <= MAX_CONCURRENCY_WITH_RESETS,
-            snapshot_percent: 0,
+            ..Self::default()
         };
         let shape = if random.bool() { shape } else { Self::default() };
-        Self { snapshot_percent: choose(random, &[0, 0, 0, 3, 15]), ..shape }
+        Self {
+            snapshot_percent: choose(random, &[0, 0, 0, 3, 15]),
+            enumeration_percent: choose(random, &[0, 0, 0, 10]),
+            once_percent: if shape.has_batches() { choose(random, &[0, 0, 10]) } else { 0 },
+            ..shape
+        }
     }
 
     /// Returns the batch that reads every account.
@@ -106,13 +117,31 @@ pub(super) fn create_unit_change(key: Bytes) -> Request {
 /// Returns the scan of all accounts.
 pub(crate) fn create_account_scan() -> Request {
     let start = Bound::Included(Bytes::from_slice(&[ACCOUNT_PREFIX]));
-    Request::Scan { range: KeyRange { start, end: Bound::Unbounded }, reverse: false, limit: 1000 }
+    let end = Bound::Excluded(Bytes::from_slice(&[ACCOUNT_PREFIX, ONCE_PREFIX]));
+    Request::Scan { range: KeyRange { start, end }, reverse: false, limit: 1000 }
 }
 
-/// Panics if `request` has read the accounts at one moment, and their sum is not 0.
+pub(super) fn has_idempotency_key(batch: &WriteBatch) -> bool {
+    batch.get_operations().iter().any(|it| matches!(it, BatchOperation::Once(_)))
+}
+
+/// Panics if `request` has read the accounts at one moment and their sum is not 0, or has repeated an idempotent
+/// increment.
 pub(crate) fn check_audit(request: &Request, result: &Result<Response, Error>) {
     let is_read = |it: &BatchOperation| matches!(it, BatchOperation::Get(key) if key.first() == Some(&ACCOUNT_PREFIX));
     let balances = match (request, result) {
+        (Request::Batch(batch), Ok(Response::Batch(outcome)))
+            if batch
+                .get_operations()
+                .first()
+                .is_some_and(|it| it.get_key().starts_with(&[ACCOUNT_PREFIX, ONCE_PREFIX])) =>
+        {
+            return assert_eq!(
+                outcome.results[1],
+                Ok(Response::Counter(1)),
+                "{batch:?} has applied twice"
+            );
+        }
         (Request::Batch(batch), Ok(Response::Batch(outcome)))
             if batch.get_operations().iter().all(is_read) =>
         {
@@ -146,6 +175,21 @@ impl Workload {
             (draw < counter_percent + batch_percent + transfer_percent)
                 .then(|| self.generate_transfer())
         }
+    }
+
+    /// Returns the only increment of a counter, for the first time or again, or `None` if the next request is of
+    /// another kind.
+    pub(super) fn generate_once(&mut self) -> Option<Request> {
+        let percent = self.atomic_shape.once_percent;
+        (percent > 0 && self.random.u8(..100) < percent).then_some(())?;
+        self.once_count += u16::from(self.random.bool());
+        let [high, low] = self.once_count.saturating_sub(self.random.u16(..3)).to_be_bytes();
+        // Either key can be the lower one, and the two are seldom in one leaf.
+        let [key, counter] =
+            [low & 1, !low & 1].map(|it| [ACCOUNT_PREFIX, ONCE_PREFIX, it, high, low]);
+        let mut batch = WriteBatch::new();
+        batch.apply_once(key).increment(counter, 1);
+        Some(Request::Batch(batch))
     }
 
     fn generate_counter_request(&mut self) -> Request {

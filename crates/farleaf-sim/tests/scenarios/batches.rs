@@ -5,8 +5,9 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use farleaf_membership::add_server;
+use farleaf_memory::PlannedStop;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent};
+use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId};
 use farleaf_tree::{
     BatchOutcome, Bytes, Error, KeyRange, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES,
     MAX_VALUE_BYTES, Request, Response, Write, WriteBatch,
@@ -39,7 +40,8 @@ struct Stage {
 }
 
 impl Stage {
-    fn start(value_bytes: usize) -> Self {
+    /// With `is_direct`, the owner has the leaves in its cache, and they have room.
+    fn start((value_bytes, is_direct): (usize, bool)) -> Self {
         let mut cluster = Cluster::new(1, create_options(Some(8), 4));
         let [owner, other] = [(); 2].map(|()| cluster.connect_worker());
         let ([first, second, third], value) = (INDEXES.map(create_key), vec![2; value_bytes]);
@@ -47,6 +49,12 @@ impl Stage {
         let puts = [&first, &second].map(|key| create_put(key, &vec![1; value_bytes]));
         execute_all(&mut cluster, other, puts);
         cluster.run_for(Duration::from_millis(100));
+        if is_direct {
+            cluster.execute(other, create_delete(&create_key(INDEXES[2] - 2))).unwrap();
+            cluster.execute(other, create_put(b"", b"")).unwrap();
+            cluster.run_for(Duration::from_millis(100));
+            _ = [&first, &second, &third].map(|key| get_value(&mut cluster, owner, key));
+        }
         let mut batch = WriteBatch::new();
         batch.update(first, &value).delete(second).insert(third, &value);
         cluster.submit(owner, Request::Batch(batch));
@@ -54,12 +62,13 @@ impl Stage {
     }
 
     /// Returns the number of verbs that the owner needs for its batch.
-    fn count_verbs(value_bytes: usize) -> u64 {
-        let Self { mut cluster, owner, .. } = Self::start(value_bytes);
+    fn count_verbs(kind: (usize, bool)) -> u64 {
+        let Self { mut cluster, owner, .. } = Self::start(kind);
         let initial_count = cluster.network.get_executed_verb_count(owner);
         cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
         cluster.run_for(Duration::from_millis(10));
         assert_eq!(cluster.check_pool().batch_keys, 0);
+        assert_eq!(cluster.network.get_event_count("direct_batch_committed"), u64::from(kind.1));
         cluster.network.get_executed_verb_count(owner) - initial_count
     }
 
@@ -89,17 +98,20 @@ impl Stage {
     }
 }
 
-/// Calls `run_fault` after every `step`-th verb of the batch, and requires both outcomes.
+/// Calls `run_fault` after every `step`-th verb of the batch, and requires both outcomes. A batch of small values
+/// runs both by single writes and directly.
 fn run_at_each_verb(value_bytes: usize, step: usize, run_fault: impl Fn(&mut Stage) -> bool) {
-    let run_stage = |verb_count| {
-        let mut stage = Stage::start(value_bytes);
-        stage.cluster.run_verbs(stage.owner, verb_count);
-        let has_committed = run_fault(&mut stage);
-        stage.cluster.finish();
-        has_committed
-    };
-    let verb_counts = (0..=Stage::count_verbs(value_bytes)).step_by(step);
-    assert_eq!(BTreeSet::from_iter(verb_counts.map(run_stage)).len(), 2);
+    for is_direct in [false, true].into_iter().filter(|&it| !it || value_bytes < 100) {
+        let run_stage = |verb_count| {
+            let mut stage = Stage::start((value_bytes, is_direct));
+            stage.cluster.run_verbs(stage.owner, verb_count);
+            let has_committed = run_fault(&mut stage);
+            stage.cluster.finish();
+            has_committed
+        };
+        let verb_counts = (0..=Stage::count_verbs((value_bytes, is_direct))).step_by(step);
+        assert_eq!(BTreeSet::from_iter(verb_counts.map(run_stage)).len(), 2);
+    }
 }
 
 #[test]
@@ -120,6 +132,82 @@ fn the_batch_of_a_paused_worker_is_whole_or_absent_and_blocks_no_write_for_2_s()
         stage.cluster.network.set_host_paused(stage.owner, false);
         has_committed
     });
+}
+
+#[test]
+fn a_direct_batch_is_whole_or_absent_after_the_loss_of_its_owner_and_any_memory_server() {
+    let mut event = RequiredEvent::new("anchor_of_direct_batch_locked");
+    for verb_count in 0..=Stage::count_verbs((16, true)) {
+        for server_index in 0..3 {
+            let mut stage = Stage::start((16, true));
+            stage.cluster.run_verbs(stage.owner, verb_count);
+            stage.cluster.kill_host(stage.owner, Crash::Immediate);
+            let server = stage.cluster.get_servers()[server_index];
+            stage.cluster.network.kill_server(server);
+            stage.overwrite_keys();
+            event.observe_network(&stage.cluster.network);
+            stage.cluster.network.restart_server(server);
+            stage.cluster.finish();
+        }
+    }
+}
+
+#[test]
+fn a_direct_batch_whose_owner_becomes_slow_unlocks_its_leaves_and_commits_once() {
+    let mut event = RequiredEvent::new("direct_batch_interrupted");
+    for verb_count in 0..=Stage::count_verbs((16, true)) {
+        let mut stage = Stage::start((16, true));
+        stage.cluster.run_verbs(stage.owner, verb_count);
+        stage.cluster.network.set_host_delay(stage.owner, Duration::from_millis(120));
+        stage.cluster.run_for(Duration::from_millis(300));
+        stage.cluster.network.set_host_delay(stage.owner, Duration::ZERO);
+        stage.cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        let result = stage.cluster.take_completions().next().unwrap().result;
+        assert!(matches!(result, Ok(Response::Batch(BatchOutcome { applied: true, .. }))));
+        assert!(stage.overwrite_keys());
+        event.observe_network(&stage.cluster.network);
+        stage.cluster.finish();
+    }
+}
+
+#[test]
+fn a_batch_that_a_full_pool_refuses_fails_no_other_of_its_group() {
+    let mut event = RequiredEvent::new("batch_group_divided");
+    let mut cluster = Cluster::new(1, create_options(None, 3));
+    let worker = cluster.connect_worker();
+    cluster.fill_pool(worker);
+    let tags = [1, 1, 9000, 1].map(|value_bytes| {
+        let mut batch = WriteBatch::new();
+        batch.get("a").put(format!("b{value_bytes}"), vec![1; value_bytes]);
+        cluster.submit(worker, Request::Batch(batch))
+    });
+    let errors = tags.map(|tag| cluster.wait_for_completion(tag).result.err());
+    assert_eq!(errors, [None, None, Some(Error::PoolFull), None]);
+    event.observe_network(&cluster.network);
+    cluster.finish();
+}
+
+/// The cancelled batch is the first, the last or any other of its group, and the group is at any of its steps.
+#[test]
+fn a_cancelled_batch_fails_no_other_of_its_group() {
+    for (cancelled_index, verb_count) in
+        (1..4).flat_map(|it| (0..120).map(move |count| (it, count)))
+    {
+        let mut cluster = Cluster::new(1, create_options(None, 4));
+        let worker = cluster.connect_worker();
+        let tags = [0, 1, 2, 3].map(|index| {
+            let mut batch = WriteBatch::new();
+            batch.increment("a", 1).put(create_key(index), [1; 1100]);
+            cluster.submit(worker, Request::Batch(batch))
+        });
+        cluster.wait_for_completion(tags[0]).result.unwrap();
+        cluster.run_verbs(worker, verb_count);
+        cluster.cancel_request(worker, tags[cancelled_index]);
+        for index in (1..4).filter(|&index| index != cancelled_index) {
+            cluster.wait_for_completion(tags[index]).result.unwrap();
+        }
+        cluster.finish();
+    }
 }
 
 #[test]
@@ -146,7 +234,7 @@ fn readers_neither_wait_for_the_batch_of_a_paused_worker_nor_see_a_part_of_it() 
 #[test]
 fn a_write_aborts_the_batch_of_a_slow_worker_that_keeps_its_lease() {
     let mut event = RequiredEvent::new("overdue_batch_aborted");
-    let mut stage = Stage::start(16);
+    let mut stage = Stage::start((16, false));
     let lease = stage.cluster.get_lease(stage.owner);
     stage.cluster.network.set_host_delay(stage.owner, Duration::from_millis(240));
     while stage.cluster.check_pool().batch_keys == 0 {
@@ -248,7 +336,7 @@ fn a_full_pool_refuses_a_whole_batch_and_leaves_its_keys_writable() {
 
 #[test]
 fn a_worker_that_closes_right_after_its_batch_settles_it_first() {
-    let Stage { mut cluster, owner, .. } = Stage::start(16);
+    let Stage { mut cluster, owner, .. } = Stage::start((16, false));
     cluster.close_worker(owner);
     cluster.wait_for_exit(&[owner]);
     assert!(cluster.take_completions().all(|completion| completion.result.is_ok()));
@@ -279,10 +367,45 @@ fn a_new_memory_server_fails_no_batch() {
 }
 
 #[test]
+fn the_planned_stop_of_a_memory_server_fails_no_direct_batch() {
+    const ENTRY_COUNT: u64 = 2000;
+    let mut cluster = Cluster::new(1, create_options(Some(8), 4));
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+    cluster.run_for(Duration::from_secs(1));
+    let mut random = Rng::with_seed(1);
+    let mut run_step = |cluster: &mut Cluster| {
+        // One batch per step, so that they are in all stages of their attempts.
+        if cluster.get_pending_count(None) < 16 {
+            let (mut batch, index) = (WriteBatch::new(), random.u64(..ENTRY_COUNT / 2));
+            batch.put(create_key(index), "1").put(create_key(ENTRY_COUNT / 2 + index), "2");
+            cluster.submit(worker, Request::Batch(batch));
+        }
+        cluster.run_for(Duration::from_micros(20));
+    };
+    (0..5000).for_each(|_| run_step(&mut cluster));
+    assert!(cluster.network.get_event_count("direct_batch_committed") > 0);
+    let memory = cluster.network.get_memory(ServerId(0)).unwrap().clone();
+    let mut stop = PlannedStop::new(cluster.network.get_time());
+    while !stop.poll_completion(&memory, cluster.network.get_time()) {
+        run_step(&mut cluster);
+    }
+    let image = cluster.network.stop_server(ServerId(0));
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    assert_eq!(cluster.take_completions().find_map(|completion| completion.result.err()), None);
+    cluster.network.resume_server(ServerId(0), image.as_ref());
+    cluster.wait_for_recovery();
+    cluster.finish();
+}
+
+#[test]
 fn a_single_write_passes_the_batches_that_wait_for_its_key() {
     let mut cluster = Cluster::new(1, create_options(None, 4));
     let (worker, mut batch) = (cluster.connect_worker(), WriteBatch::new());
     batch.increment("a", 1).put("b", "event");
+    // The keys of two such batches exceed the limit of a group.
+    let read_count = MAX_BATCH_KEY_BYTES / MAX_KEY_BYTES / 2;
+    (0..read_count).for_each(|index| _ = batch.get(format!("z{index:0255}")));
     (0..100).for_each(|_| _ = cluster.submit(worker, Request::Batch(batch.clone())));
     cluster.wait_until(|cluster| cluster.get_pending_count(None) < 95);
     for key in [b"a", b"b"] {
@@ -311,7 +434,7 @@ fn new_batches_do_not_pass_those_that_wait_for_the_same_key() {
 
 #[test]
 fn the_sweep_settles_a_batch_whose_keys_nobody_uses() {
-    let Stage { mut cluster, owner, .. } = Stage::start(16);
+    let Stage { mut cluster, owner, .. } = Stage::start((16, false));
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     cluster.kill_host(owner, Crash::Immediate);
     assert_eq!(cluster.check_pool().batch_keys, 3);
@@ -364,18 +487,21 @@ fn a_batch_with_an_idempotency_key_applies_once_wherever_its_first_owner_stops()
 }
 
 /// Runs closed-loop clients with batches of `batch_size` random keys of `key_count`, all of which must commit. Returns
-/// the batches per second.
+/// the batches per second, and the longest latency.
 fn measure_batch_rate(
     [worker_count, client_count]: [usize; 2],
     [batch_size, key_count]: [usize; 2],
-) -> f64 {
-    const BATCH_COUNT: usize = 100;
+    batch_count: usize,
+) -> (f64, Duration) {
     let (mut cluster, mut random) = (Cluster::new(1, create_options(None, 8)), Rng::with_seed(1));
     let workers = cluster.connect_workers(worker_count);
     let (started_at, mut tags) = (cluster.network.get_time(), vec![0; client_count]);
-    for _ in 0..BATCH_COUNT {
+    let (mut start_times, mut max_latency) = (vec![started_at; client_count], Duration::ZERO);
+    for _ in 0..batch_count {
         cluster.wait_until(|cluster| cluster.get_pending_count(None) < client_count);
         let client = tags.iter().position(|&tag| !cluster.is_pending(tag)).unwrap();
+        let now = cluster.network.get_time();
+        max_latency = max_latency.max(now - std::mem::replace(&mut start_times[client], now));
         let mut batch = WriteBatch::new();
         for index in random.choose_multiple(0..key_count as u64, batch_size) {
             batch.put(create_key(index), "value");
@@ -385,19 +511,31 @@ fn measure_batch_rate(
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     assert_eq!(cluster.take_completions().find_map(|completion| completion.result.err()), None);
     assert_eq!(cluster.network.get_event_count("batch_retried"), 0);
-    BATCH_COUNT as f64 / (cluster.network.get_time() - started_at).as_secs_f64()
+    let now = cluster.network.get_time();
+    let max_latency = start_times.iter().map(|&time| now - time).fold(max_latency, Duration::max);
+    (batch_count as f64 / (now - started_at).as_secs_f64(), max_latency)
 }
 
 #[test]
 fn large_overlapping_batches_abort_none_and_keep_a_quarter_of_the_rate_of_one_client() {
     for sizes in [[100, 1000], [10, 100]] {
-        let single_rate = measure_batch_rate([1, 1], sizes);
+        let (single_rate, _) = measure_batch_rate([1, 1], sizes, 100);
         for worker_count in [2, 8] {
-            let rate = measure_batch_rate([worker_count, 16], sizes);
+            let (rate, _) = measure_batch_rate([worker_count, 16], sizes, 100);
             assert!(
                 rate > single_rate / 4.0,
                 "{sizes:?}, {worker_count} workers: {rate} of {single_rate}"
             );
         }
+    }
+}
+
+#[test]
+fn batches_on_the_same_keys_share_their_attempts_and_two_workers_take_turns() {
+    for sizes in [[2, 2], [10, 100]] {
+        let (single_rate, _) = measure_batch_rate([1, 1], sizes, 100);
+        let results = [1, 2].map(|count| measure_batch_rate([count, 32], sizes, 3000));
+        assert!(results[0].0 > 10.0 * single_rate, "{results:?}, and {single_rate} for one client");
+        assert!(results[1].1 < Duration::from_millis(200), "{results:?}");
     }
 }

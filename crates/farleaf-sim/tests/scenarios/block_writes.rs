@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use farleaf_fabric::Purpose;
 use farleaf_pool::layout::NODE_BYTES;
-use farleaf_sim::Cluster;
 use farleaf_sim::requests::create_put;
+use farleaf_sim::{BenchmarkOptions, Cluster, NetworkProfile, run_benchmark};
 
 use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
 
@@ -58,4 +58,16 @@ fn a_write_whose_key_has_been_split_off_does_not_read_the_rest_of_its_cached_lea
     assert!(cluster.network.get_event_count("write_rerouted") > 0, "the route was not stale");
     assert!(traffic.wire_bytes < NODE_BYTES as u64, "{traffic:?}");
     cluster.finish();
+}
+
+#[test]
+fn few_inserts_of_hashed_keys_into_full_blocks_need_a_second_read() {
+    let mut options = BenchmarkOptions::new("secondary-key", NetworkProfile::Fast);
+    options.fleet.overrides = vec!["depot_count = 2".to_owned()];
+    (options.fleet.entry_count, options.fleet.worker_count) = (400_000, 2);
+    (options.server_count, options.rate) = (3, 30_000.0);
+    (options.warmup, options.duration) = (Duration::from_millis(300), Duration::from_millis(300));
+    let report = run_benchmark(&options).unwrap();
+    let events = &report.step.counters.events;
+    assert!(events["block_window_widened"] * 6 < events["block_committed"], "{report}");
 }

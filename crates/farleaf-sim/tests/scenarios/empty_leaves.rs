@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
-use farleaf_sim::{Cluster, HostId};
+use farleaf_sim::{Cluster, HostId, Network, RequiredEvent};
 use farleaf_tree::{Cause, Completion, Error, Request, Response};
 
 use crate::support::{create_key, create_options, execute_all};
@@ -75,31 +75,24 @@ impl Queue {
         self.cluster.network.set_host_delay(reader, Duration::ZERO);
         self.cluster.wait_for_completion(tag)
     }
-}
 
-/// Returns whether a scan with 2 ms of delay finds the oldest key. If not, it must time out.
-fn check_scan_overtakes(seed: u64) -> bool {
-    let mut queue = Queue::start(seed);
-    let completion = queue.scan_oldest(Duration::from_millis(2), 100, 4 * TIMEOUT);
-    queue.cluster.finish();
-    match completion.result {
-        Ok(Response::Page { entries, .. }) if entries.len() == 1 => true,
-        Err(Error::NotApplied(Cause::Timeout)) => false,
-        other => panic!("seed {seed}: {other:?}"),
+    /// As [`Queue::scan_oldest`] beside 20,000 deletes per second. The result must be an entry that has been the oldest.
+    fn check_oldest_entry(&mut self, delay: Duration, max_duration: Duration) -> &Network {
+        let result = self.scan_oldest(delay, 100, max_duration).result;
+        let Ok(Response::Page { entries, is_last: false }) = result else { panic!("{result:?}") };
+        assert_eq!((entries.len(), entries.get_value(0)), (1, &VALUE[..]));
+        let has_key = |index| entries.get_key(0) == self.get_key(index);
+        assert!((0..=self.oldest_index).any(has_key), "{entries:?}");
+        self.cluster.finish();
+        &self.cluster.network
     }
 }
 
 #[test]
-fn a_scan_can_overtake_rolling_deletes() {
-    assert!((0..24).any(check_scan_overtakes));
-}
-
-/// About 60% of the seeds time out (journal/bug-scan-behind-rolling-deletes.md).
-#[test]
-#[should_panic(expected = "known issue: a scan stays behind rolling deletes")]
-fn a_scan_overtakes_rolling_deletes() {
-    let has_overtaken = (0..24).all(check_scan_overtakes);
-    assert!(has_overtaken, "known issue: a scan stays behind rolling deletes");
+fn a_scan_finds_the_oldest_entry_behind_rolling_deletes() {
+    for seed in 0..24 {
+        Queue::start(seed).check_oldest_entry(Duration::from_millis(2), 4 * TIMEOUT);
+    }
 }
 
 #[test]
@@ -112,12 +105,12 @@ fn a_scan_that_cannot_overtake_them_ends_at_the_timeout_of_a_server() {
 }
 
 #[test]
-fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
+fn a_scan_of_the_library_that_cannot_overtake_them_returns_an_entry_that_it_has_seen_ahead() {
+    let mut event = RequiredEvent::new("scan_returned_passed_entry");
     for seed in 0..12 {
-        let mut queue = Queue::start(seed);
-        let completion = queue.scan_oldest(STEP, 100, MAX_RESTART_TIME + TIMEOUT);
-        assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)), "seed {seed}");
-        queue.cluster.finish();
+        event.observe_network(
+            Queue::start(seed).check_oldest_entry(STEP, MAX_RESTART_TIME + TIMEOUT),
+        );
     }
 }
 
@@ -125,21 +118,12 @@ fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
 #[test]
 fn such_a_scan_also_ends_in_either_direction_if_other_keys_follow_the_queue() {
     for is_descending in [false, true] {
-        let mut timeout_count = 0;
-        // Most scans overtake the deletes, so further seeds run until one does not.
-        for seed in 0..36 {
-            if seed >= 6 && timeout_count > 0 {
-                break;
-            }
+        let mut event = RequiredEvent::new("scan_returned_passed_entry");
+        for seed in 0..6 {
             let mut queue = Queue::start_with(seed, is_descending);
             let puts = (0..6000).map(|it| create_put(&create_key(MAX_INDEX / 2 + it), &VALUE));
             execute_all(&mut queue.cluster, queue.writer, puts);
-            match queue.scan_oldest(STEP, 100, 12 * TIMEOUT).result {
-                Err(Error::NotApplied(Cause::Timeout)) => timeout_count += 1,
-                result => assert!(result.is_ok(), "{result:?}"),
-            }
-            queue.cluster.finish();
+            event.observe_network(queue.check_oldest_entry(STEP, 12 * TIMEOUT));
         }
-        assert!(timeout_count > 0, "is_descending is {is_descending}");
     }
 }

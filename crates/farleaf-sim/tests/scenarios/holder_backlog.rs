@@ -13,14 +13,14 @@ use crate::support::{create_key, create_options, create_value};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// At this rate the holder of the largest depot is over 80% busy, and the median worker 40%.
-const RATE: f64 = 200_000.0;
-const PROCESSOR_PERCENT: u64 = 1200;
+pub(crate) const RATE: f64 = 200_000.0;
+pub(crate) const PROCESSOR_PERCENT: u64 = 1200;
 /// The share of the operations that are not inserts of the largest depot.
 const OTHER_SHARE: f64 = 0.74;
-const NORMAL_P99: Duration = Duration::from_millis(150);
+pub(crate) const NORMAL_P99: Duration = Duration::from_millis(150);
 
 /// Returns 16 workers on the slow network, after a second at half of [`RATE`].
-fn start_fleet(seeded_bug: Option<SeededBug>) -> (Cluster, WorkloadRunner) {
+pub(crate) fn start_fleet(seeded_bug: Option<SeededBug>) -> (Cluster, WorkloadRunner) {
     let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
     let overrides = "depot_count = 8\ndepot_skew = 1.2\nevent_rate = 120_000\n\
                      insert_ratio = 0.6\nlookup_ratio = 0.34\nscan_ratio = 0.06";
@@ -35,7 +35,7 @@ fn start_fleet(seeded_bug: Option<SeededBug>) -> (Cluster, WorkloadRunner) {
 }
 
 /// Runs for `duration`, and returns the index of the worker that has served the most operations meanwhile.
-fn find_busiest_holder(
+pub(crate) fn find_busiest_holder(
     cluster: &mut Cluster,
     runner: &WorkloadRunner,
     duration: Duration,

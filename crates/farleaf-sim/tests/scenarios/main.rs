@@ -47,6 +47,7 @@ mod moving_tail;
 mod noisy_hosts;
 mod overlapping_commits;
 mod overload;
+mod overloaded_holders;
 mod parcel_costs;
 mod polling;
 mod quick_restarts;

@@ -33,3 +33,26 @@ fn a_tail_stays_with_its_holder_through_the_random_gaps_between_its_inserts() {
     let declined_count = counters.events.get("operation_declined").unwrap_or(&0);
     assert!(declined_count * 50 < counters.statistics["delegated_sent"], "{report}");
 }
+
+/// Most attempts on a tail find it locked here, as they do while all workers race for the tails. The smallest depots
+/// share their leaves.
+#[test]
+fn inserts_of_small_depots_beside_large_ones_take_few_steps_and_seldom_a_new_layout() {
+    let mut options = BenchmarkOptions::new("small-depots", NetworkProfile::Fast);
+    let overrides = [
+        "depot_count = 3000",
+        "event_rate = 20_000",
+        "insert_ratio = 1.0",
+        "lookup_ratio = 0.0",
+        "scan_ratio = 0.0",
+    ];
+    options.fleet.overrides = overrides.map(str::to_owned).into();
+    (options.fleet.entry_count, options.fleet.worker_count) = (600_000, 12);
+    (options.server_count, options.rate) = (3, 60_000.0);
+    (options.warmup, options.duration) = (Duration::from_millis(1200), Duration::from_millis(300));
+    let report = run_benchmark(&options).unwrap();
+    let [median, p99, ..] = report.step.summary.operations["insert"].latencies;
+    assert!(p99 < median * 2, "{report}");
+    let events = &report.step.counters.events;
+    assert!(events["block_write_passed_on"] * 3 < events["block_committed"], "{report}");
+}

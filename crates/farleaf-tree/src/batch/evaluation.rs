@@ -1,12 +1,14 @@
 //! The results of the operations of a batch, and its effect on each of its keys.
 
 use bumpalo::Bump;
+use smallvec::SmallVec;
 
 use super::record::{decode_record, encode_record};
 use crate::entries::Effect;
+use crate::format::envelope::{Envelope, EnvelopeKind, encode_keys};
 use crate::key::copy_bytes;
 use crate::request::{
-    BatchOperation, BatchOutcome, Bytes, Condition, Error, Response, WriteBatch,
+    BatchId, BatchOperation, BatchOutcome, Bytes, Condition, Error, Response, WriteBatch,
     find_idempotency_key,
 };
 use crate::write::apply_mutation;
@@ -34,9 +36,12 @@ impl Change {
     }
 }
 
+pub(super) type KeyList = SmallVec<[Bytes; 2]>;
+
 /// Returns the distinct keys of `batch`, in ascending order.
-pub(super) fn list_keys(batch: &WriteBatch) -> Vec<Bytes> {
-    let mut keys = Vec::from_iter(batch.get_operations().iter().map(|it| copy_bytes(it.get_key())));
+pub(super) fn list_keys(batch: &WriteBatch) -> KeyList {
+    let mut keys =
+        KeyList::from_iter(batch.get_operations().iter().map(|it| copy_bytes(it.get_key())));
     keys.sort_unstable();
     keys.dedup();
     keys
@@ -46,9 +51,8 @@ fn find_key_index(keys: &[Bytes], operation: &BatchOperation) -> usize {
     keys.binary_search(operation.get_key()).expect("keys has every key of the batch")
 }
 
-/// Returns the change of each of `keys` if all conditions hold, and if no increment is involved.
-pub(super) fn predict_changes(batch: &WriteBatch, keys: &[Bytes]) -> Vec<Change> {
-    let mut changes = vec![Change::None; keys.len()];
+/// Updates the `changes` of `keys` with those of `batch` if all conditions hold, and if no increment is involved.
+pub(super) fn predict_changes(batch: &WriteBatch, keys: &[Bytes], changes: &mut [Change]) {
     for operation in batch.get_operations() {
         if let BatchOperation::Write(write) = operation {
             changes[find_key_index(keys, operation)] = match write.condition {
@@ -59,63 +63,106 @@ pub(super) fn predict_changes(batch: &WriteBatch, keys: &[Bytes]) -> Vec<Change>
     }
     if find_idempotency_key(batch.get_operations()).is_some() {
         // The records are right if all keys are new.
-        let (_, evaluated) = evaluate_batch(batch, keys, &vec![None; keys.len()]);
+        let own_keys = list_keys(batch);
+        let mut evaluation = Evaluation::new(&own_keys, vec![None; own_keys.len()]);
+        _ = evaluation.run_batch(batch);
         for operation in
             batch.get_operations().iter().filter(|it| matches!(it, BatchOperation::Once(_)))
         {
-            let index = find_key_index(keys, operation);
-            changes[index] = evaluated[index].clone();
+            changes[find_key_index(keys, operation)] =
+                evaluation.values.changes[find_key_index(&own_keys, operation)].clone();
         }
     }
-    changes
 }
 
-/// Returns the outcome of `batch` and the change of each of `keys`, whose values are `previous`.
-pub(super) fn evaluate_batch(
-    batch: &WriteBatch,
-    keys: &[Bytes],
-    previous: &[Option<Bytes>],
-) -> (BatchOutcome, Vec<Change>) {
-    let (changes, arena) = (vec![Change::None; keys.len()], Bump::new());
-    let mut evaluation = Evaluation { keys, previous, changes, results: Vec::new(), arena };
-    batch.iterate_groups().for_each(|group| evaluation.run_group(group));
-    let Evaluation { changes, results, .. } = evaluation;
-    (BatchOutcome { applied: !results.iter().any(has_failed), results }, changes)
+/// The values of the keys of an attempt, before and after it.
+pub(super) struct DecidedValues {
+    pub(super) previous: Vec<Option<Bytes>>,
+    pub(super) changes: Vec<Change>,
 }
 
-/// The state of a batch after some of its groups.
-struct Evaluation<'a> {
+impl DecidedValues {
+    pub(super) fn get_value(&self, index: usize) -> Option<&[u8]> {
+        self.changes[index].apply_to(&self.previous[index])
+    }
+
+    /// Iterates over the indexes of the keys that change, except that of the anchor.
+    fn iterate_changed(&self, anchor_index: usize) -> impl Iterator<Item = usize> {
+        (0..self.changes.len())
+            .filter(move |&index| index != anchor_index && self.changes[index] != Change::None)
+    }
+
+    /// Returns whether a key other than the anchor changes.
+    pub(super) fn needs_record(&self, anchor_index: usize) -> bool {
+        self.iterate_changed(anchor_index).next().is_some()
+    }
+
+    /// Returns the commit record of attempt `id`, if it needs one.
+    pub(super) fn encode_record(
+        &self,
+        id: BatchId,
+        keys: &[Bytes],
+        anchor_index: usize,
+    ) -> Option<Vec<u8>> {
+        self.needs_record(anchor_index).then_some(())?;
+        // An intent that outlives the record is aborted, which is right for a key that does not change.
+        let keys = &encode_keys(self.iterate_changed(anchor_index).map(|index| &keys[index][..]));
+        let effect = Effect::for_value(self.get_value(anchor_index));
+        Some(Envelope { kind: EnvelopeKind::Committed, id, keys, effect, previous: None }.encode())
+    }
+}
+
+/// The values of `keys` after some batches.
+pub(super) struct Evaluation<'a> {
     keys: &'a [Bytes],
-    previous: &'a [Option<Bytes>],
-    changes: Vec<Change>,
+    pub(super) values: DecidedValues,
+    /// Those of the current batch.
     results: Vec<Result<Response, Error>>,
     arena: Bump,
 }
 
 /// The index of each key that a group has changed, and its change before that.
-type UndoLog = Vec<(usize, Change)>;
+type UndoLog = SmallVec<[(usize, Change); 4]>;
 
-impl Evaluation<'_> {
-    fn run_group(&mut self, group: &[BatchOperation]) {
+impl<'a> Evaluation<'a> {
+    pub(super) fn new(keys: &'a [Bytes], previous: Vec<Option<Bytes>>) -> Self {
+        let values = DecidedValues { previous, changes: vec![Change::None; keys.len()] };
+        Self { keys, values, results: Vec::new(), arena: Bump::new() }
+    }
+
+    /// Applies `batch` to the values. Returns its outcome, and whether it has changed a key.
+    pub(super) fn run_batch(&mut self, batch: &WriteBatch) -> (BatchOutcome, bool) {
+        let mut has_change = false;
+        batch.iterate_groups().for_each(|group| has_change |= self.run_group(group));
+        let results = std::mem::take(&mut self.results);
+        (BatchOutcome { applied: !results.iter().any(has_failed), results }, has_change)
+    }
+
+    /// Returns whether `group` has changed a key.
+    fn run_group(&mut self, group: &[BatchOperation]) -> bool {
         let (first_result, mut undo_log) = (self.results.len(), UndoLog::new());
         let Some(position) = find_idempotency_key(group) else {
-            return self.run_operations(group, &mut undo_log);
+            self.run_operations(group, &mut undo_log);
+            return !undo_log.is_empty();
         };
         let index = find_key_index(self.keys, &group[position]);
-        if let Some(record) = self.changes[index].apply_to(&self.previous[index]) {
+        if let Some(record) = self.values.get_value(index) {
             let mut results = decode_record(group, record)
                 .unwrap_or_else(|| vec![Err(Error::IdempotencyKeyReused); group.len()]);
             results[position].iter_mut().for_each(|result| *result = create_once_result(true));
-            return self.results.extend(results);
+            self.results.extend(results);
+            return false;
         }
         self.run_operations(group, &mut undo_log);
         match encode_record(group, &self.results[first_result..]) {
-            Ok(record) => self.changes[index] = Change::Value(Some(record)),
+            Ok(record) => self.values.changes[index] = Change::Value(Some(record)),
             Err(error) => {
                 self.undo_changes(&mut undo_log);
                 self.results[first_result..].fill(Err(error));
+                return false;
             }
         }
+        true
     }
 
     /// Adds the results of `group`, and its changes unless a condition fails.
@@ -123,7 +170,7 @@ impl Evaluation<'_> {
         let first_result = self.results.len();
         for operation in group {
             let index = find_key_index(self.keys, operation);
-            let current = self.changes[index].apply_to(&self.previous[index]);
+            let current = self.values.get_value(index);
             let Some(write) = operation.get_write() else {
                 self.results.push(Ok(match operation {
                     BatchOperation::Once(_) => create_once_result(false),
@@ -135,7 +182,7 @@ impl Evaluation<'_> {
             self.results.push(result.into_response().expect("a plain value blocks no write"));
             if effect.is_applied() && matches!(operation, BatchOperation::Write(_)) {
                 let change = Change::Value(effect.get_value().map(copy_bytes));
-                undo_log.push((index, std::mem::replace(&mut self.changes[index], change)));
+                undo_log.push((index, std::mem::replace(&mut self.values.changes[index], change)));
             }
         }
         if self.results[first_result..].iter().any(has_failed) {
@@ -144,7 +191,7 @@ impl Evaluation<'_> {
     }
 
     fn undo_changes(&mut self, undo_log: &mut UndoLog) {
-        undo_log.drain(..).rev().for_each(|(index, change)| self.changes[index] = change);
+        undo_log.drain(..).rev().for_each(|(index, change)| self.values.changes[index] = change);
     }
 }
 

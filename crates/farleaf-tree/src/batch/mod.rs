@@ -12,18 +12,30 @@
 //! steps is conditional on the id of the batch, which no other attempt has. So an intent whose anchor lacks that id is
 //! aborted for good, and no answer depends on a lease or a clock (journal/atomic-batches.md).
 //!
+//! A *direct* attempt locks the leaves of a small batch instead of step 1, and needs no correction. Its intent is
+//! aborted only by a worker that has had the lock of its anchor since.
+//!
 //! | Module | Job |
 //! | --- | --- |
-//! | `owner` | Steps 1 to 5 |
+//! | `owner`, `group` | Admission, and the batches that share an attempt |
+//! | `steps` | Steps 1 to 5 |
+//! | `direct`, `patches` | The same under the locks of all leaves |
 //! | `evaluation` | The results and the new values of a batch |
 //! | `record` | The results that an idempotency key stores |
 //! | `blocked` | The writes that an envelope blocks, and when they abort its batch |
 //! | `settlement` | Finishing the batch of any envelope |
 
 mod blocked;
+mod direct;
 mod evaluation;
+mod group;
+
+#[cfg(test)]
+mod model;
 mod owner;
+mod patches;
 mod record;
 mod settlement;
+mod steps;
 
 pub(crate) use self::owner::BatchOwner;

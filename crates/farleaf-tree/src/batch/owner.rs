@@ -1,379 +1,226 @@
-//! The steps of the batches of this worker.
+//! The admission of the batches of this worker, and the choice of their attempts.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use farleaf_fabric::{Notify, SeededBug, Semaphore, Timestamp};
-use futures::future::join_all;
+use farleaf_fabric::{Notify, Semaphore};
 
-use super::blocked::BlockedWrites;
-use super::evaluation::{Change, evaluate_batch, list_keys, predict_changes};
-use super::settlement::{Settler, create_replacement, is_applied};
+use super::direct::{DirectOutcome, DirectWriter};
+use super::group::{BatchQueues, Group};
+use super::steps::{Interruption, StepWriter};
 use crate::context::{Context, deref_to_context};
-use crate::entries::Effect;
-use crate::format::envelope::{Envelope, EnvelopeKind, encode_keys};
-use crate::key::copy_bytes;
+use crate::delegation::Delegator;
 use crate::pending::RequestId;
 use crate::read::EnvelopeReader;
-use crate::request::{
-    BatchId, BatchOutcome, BatchStep, Bytes, Cause, Condition, Error, Request, Response, Write,
-    WriteBatch,
-};
+use crate::request::{BatchId, Cause};
+use crate::structure::Structure;
 
-/// Bounds the keys of the running batches, and so their steps, which pass the requests that wait for admission.
+/// Bounds the keys of the attempts by single writes, and so their steps, which pass the requests that wait for
+/// admission.
 const MAX_RUNNING_KEYS: usize = 4096;
-/// After this many failures, the envelopes of an attempt are left to whoever meets them. Batches on an unreadable
-/// leaf would otherwise keep all permits.
-const MAX_REMOVAL_COUNT: usize = 3;
-/// For this long after a conflict, the stages of all batches grow by `STAGE_GROWTH` from one key on. That bounds the
-/// intents that are withdrawn again. Otherwise all keys after the anchor are one stage.
-const CONFLICT_MEMORY: Duration = Duration::from_millis(100);
-const STAGE_GROWTH: usize = 4;
+/// Without a recent conflict, a queue yields its keys after this many groups.
+const YIELD_INTERVAL: usize = 4;
+/// A waiter needs about this long to read a key and to delegate its write.
+const YIELD_ROUND_TRIPS: u32 = 10;
+const MAX_YIELD_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct BatchOwner {
     context: Rc<Context>,
-    settler: Rc<Settler>,
-    blocked: Rc<BlockedWrites>,
+    step_writer: StepWriter,
+    /// The batches that wait for room among the direct attempts.
+    new_requests: RefCell<VecDeque<RequestId>>,
+    queues: RefCell<BatchQueues>,
+    /// The groups whose predecessors in their queues have ended.
+    ready_groups: RefCell<VecDeque<Group>>,
     key_permits: Rc<Semaphore>,
     attempt_count: Cell<u64>,
-    /// When a batch has last met the envelope of another.
-    contended_at: Cell<Option<Timestamp>>,
-    running_count: Cell<usize>,
-    batch_finished: Notify,
+    /// Those are no running writes, but a planned change must wait for them too.
+    pub(crate) has_direct_attempts: Cell<bool>,
+    /// Of [`BatchOwner::run_groups`], while that waits.
+    waker: Cell<Option<Waker>>,
+    became_idle: Notify,
 }
 
 deref_to_context!(BatchOwner);
 
-/// One run of a request, under an id of its own.
-struct Attempt<'a> {
-    owner: &'a BatchOwner,
-    request: RequestId,
-    id: BatchId,
-    /// The first is the anchor.
-    keys: &'a [Bytes],
-    /// The encoded list of the anchor alone.
-    anchor_list: Vec<u8>,
-}
-
-/// The values of the keys of an attempt that is decided.
-struct DecidedValues {
-    previous: Vec<Option<Bytes>>,
-    changes: Vec<Change>,
-}
-
-/// Why an attempt has ended without a known decision of its owner.
-enum Interruption {
-    /// It never commits, and another attempt may.
-    Aborted,
-    Failed(Error),
-}
-
-impl Interruption {
-    /// Returns the consequence of the `error` of a step before the commit.
-    fn from_step_error(error: Error) -> Self {
-        match error {
-            Error::OutcomeUnknown(Cause::HolderFailed) => Self::Aborted,
-            Error::OutcomeUnknown(cause) => Self::Failed(Error::NotApplied(cause)),
-            error => Self::Failed(error),
-        }
-    }
-}
-
 impl BatchOwner {
-    /// Also starts the tasks of the writes that batches block.
-    pub(crate) fn start(context: Rc<Context>, reader: EnvelopeReader) -> Rc<Self> {
-        let settler = Settler::new(context.clone(), reader);
-        let blocked = BlockedWrites::start(context.clone(), settler.clone());
-        let (attempt_count, running_count, batch_finished) = Default::default();
-        let key_permits = Semaphore::new(MAX_RUNNING_KEYS);
-        Rc::new(Self {
+    pub(crate) fn start(
+        context: Rc<Context>,
+        structure: Rc<Structure>,
+        delegator: Rc<Delegator>,
+        reader: EnvelopeReader,
+    ) -> Rc<Self> {
+        let direct_writer = DirectWriter::new(context.clone(), structure, delegator);
+        let owner = Rc::new(Self {
+            step_writer: StepWriter::start(context.clone(), reader),
+            queues: BatchQueues::new(context.worker.clone()).into(),
             context,
-            settler,
-            blocked,
-            key_permits,
-            attempt_count,
-            contended_at: Cell::default(),
-            running_count,
-            batch_finished,
-        })
+            new_requests: RefCell::default(),
+            ready_groups: RefCell::default(),
+            key_permits: Semaphore::new(MAX_RUNNING_KEYS),
+            attempt_count: Cell::default(),
+            has_direct_attempts: Cell::default(),
+            waker: Cell::default(),
+            became_idle: Notify::default(),
+        });
+        owner.spawner.spawn(owner.clone().run_groups(direct_writer));
+        owner
     }
 
-    pub(crate) fn start_batch(self: &Rc<Self>, request: RequestId) {
+    pub(crate) fn start_batch(&self, request: RequestId) {
         // Batches that counted as running writes could keep their own steps from being admitted.
         self.worker.pending.mark_waiting(request);
-        self.running_count.update(|count| count + 1);
-        let owner = self.clone();
-        self.spawner.spawn(async move {
-            owner.admit_batch(request).await;
-            owner.running_count.update(|count| count - 1);
-            owner.batch_finished.notify_all();
-        });
+        self.new_requests.borrow_mut().push_back(request);
+        self.waker.take().into_iter().for_each(Waker::wake);
     }
 
     /// Waits until every batch is settled.
     pub(crate) async fn wait_until_idle(&self) {
-        self.batch_finished.wait_until(|| self.running_count.get() == 0).await;
+        self.became_idle.wait_until(|| self.is_idle()).await;
     }
 
-    fn expects_conflict(&self) -> bool {
-        self.contended_at.get().is_some_and(|time| self.fabric.get_time() < time + CONFLICT_MEMORY)
+    fn is_idle(&self) -> bool {
+        self.queues.borrow().is_empty() && self.new_requests.borrow().is_empty()
     }
 
-    /// Calls `read` with the batch of `request`, unless that has timed out.
-    fn with_batch<T>(&self, request: RequestId, read: impl FnOnce(&WriteBatch) -> T) -> Option<T> {
-        match &*self.worker.pending.get_request(request)? {
-            Request::Batch(batch) => Some(read(batch)),
-            _ => None,
+    /// Starts the groups for which there is room, and advances their direct attempts.
+    async fn run_groups(self: Rc<Self>, mut direct_writer: DirectWriter) {
+        let mut has_backlog = false;
+        poll_fn(|context| {
+            self.waker.take();
+            loop {
+                while direct_writer.has_room()
+                    && !self.is_draining.get()
+                    && let Some(group) = self.take_group(has_backlog)
+                {
+                    let declined = direct_writer.start_attempt(group, self.create_id(true));
+                    declined
+                        .into_iter()
+                        .for_each(|it| self.continue_group(it, DirectOutcome::Declined));
+                }
+                has_backlog = !self.new_requests.borrow().is_empty();
+                let finish = |group, outcome| self.continue_group(group, outcome);
+                if !direct_writer.poll_attempts(context, finish) {
+                    break;
+                }
+            }
+            self.has_direct_attempts.set(direct_writer.has_attempts());
+            if self.is_idle() {
+                self.became_idle.notify_all();
+            }
+            self.waker.set(Some(context.waker().clone()));
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Returns the next group. The new batches have waited if there `was_backlog`.
+    fn take_group(&self, was_backlog: bool) -> Option<Group> {
+        // A key that cannot be written would stall its whole queue.
+        let may_wait = self.session.is_fully_writable();
+        let mut group = self.ready_groups.borrow_mut().pop_front();
+        while group.is_none() {
+            let request = self.new_requests.borrow_mut().pop_front()?;
+            if was_backlog {
+                self.shed_batches(&[request]);
+            }
+            group = self.queues.borrow_mut().add_batch(request, may_wait);
         }
+        group
     }
 
-    async fn admit_batch(&self, request: RequestId) {
+    /// Fails the old ones of `requests`. In an overload, every batch would otherwise start too late to commit.
+    fn shed_batches(&self, requests: &[RequestId]) {
         let pending = &self.worker.pending;
-        let Some(keys) = self.with_batch(request, list_keys) else { return };
-        if keys.is_empty() {
-            return self.complete_batch(request, BatchOutcome { applied: true, results: vec![] });
+        for &request in requests {
+            if pending.get_time_to_half_timeout(request).is_some_and(|time| time.is_zero()) {
+                pending.fail(request, Cause::Overloaded);
+            }
         }
-        let _permit = match self.key_permits.try_acquire(keys.len()) {
+    }
+
+    fn create_id(&self, is_direct: bool) -> BatchId {
+        self.attempt_count.update(|count| count + 1);
+        BatchId::new(self.session.get_lease_id(), self.attempt_count.get(), is_direct)
+    }
+
+    /// Continues `group`, whose direct attempt has had `outcome`.
+    fn continue_group(self: &Rc<Self>, mut group: Group, outcome: DirectOutcome) {
+        if let DirectOutcome::Settled = outcome {
+            return self.end_group(group);
+        }
+        let owner = self.clone();
+        self.spawner.spawn(async move {
+            if let DirectOutcome::Interrupted { id, anchor_index } = outcome {
+                Box::pin(owner.step_writer.remove_envelopes(id, &group.keys, anchor_index)).await;
+            }
+            owner.run_by_steps(&mut group).await;
+            owner.yield_keys(&group).await;
+            owner.end_group(group);
+            owner.waker.take().into_iter().for_each(Waker::wake);
+        });
+    }
+
+    /// Leaves the keys of `group` to other workers for a while. Those read a key before they wrap it, so the next group
+    /// of this queue would always come first, and would never notice them.
+    async fn yield_keys(&self, group: &Group) {
+        let is_due = self.step_writer.expects_conflict()
+            || group.number % YIELD_INTERVAL == YIELD_INTERVAL - 1;
+        if is_due && self.queues.borrow().has_successor(group) {
+            let duration = self.fabric.get_round_trip() * YIELD_ROUND_TRIPS;
+            self.fabric.sleep(duration.min(MAX_YIELD_TIME)).await;
+        }
+    }
+
+    fn end_group(&self, group: Group) {
+        let Some((next, has_backlog)) = self.queues.borrow_mut().replace_group(group) else {
+            return;
+        };
+        if has_backlog {
+            self.shed_batches(&next.requests);
+        }
+        if next.requests.len() > 1 {
+            self.fabric.count_event("batches_grouped");
+        }
+        self.ready_groups.borrow_mut().push_back(next);
+    }
+
+    /// Runs attempts by single writes until every batch of `group` has its result.
+    async fn run_by_steps(&self, group: &mut Group) {
+        let _permit = match self.key_permits.try_acquire(group.keys.len()) {
             Some(permit) => permit,
             None => {
-                let permit = self.key_permits.acquire(keys.len()).await;
-                // In an overload, every batch would otherwise start too late to commit.
-                if pending.get_time_to_half_timeout(request).is_none_or(|time| time.is_zero()) {
-                    return pending.fail(request, Cause::Overloaded);
-                }
+                let permit = self.key_permits.acquire(group.keys.len()).await;
+                self.shed_batches(&group.requests);
                 permit
             }
         };
-        while pending.is_pending(request) && !Box::pin(self.run_attempt(request, &keys)).await {
-            self.fabric.count_event("batch_retried");
+        if !self.try_by_steps(group).await {
+            self.fabric.count_event("batch_group_divided");
+            for request in std::mem::take(&mut group.requests) {
+                group.requests = [request].into();
+                self.try_by_steps(group).await;
+            }
         }
     }
 
-    fn complete_batch(&self, request: RequestId, outcome: BatchOutcome) {
-        self.worker.pending.complete(request, Ok(Response::Batch(outcome)), None);
-    }
-
-    /// Returns whether `request` has its result.
-    async fn run_attempt(&self, request: RequestId, keys: &[Bytes]) -> bool {
-        self.attempt_count.update(|count| count + 1);
-        let id = BatchId { lease: self.session.get_lease_id(), sequence: self.attempt_count.get() };
-        let anchor_list = encode_keys([&keys[0][..]]);
-        let attempt = Attempt { owner: self, request, id, keys, anchor_list };
-        let has_result = match attempt.decide_batch().await {
-            Ok((outcome, values)) => {
-                self.complete_batch(request, outcome);
-                if attempt.unwrap_values(&values).await.is_ok() {
-                    return true;
+    /// As [`BatchOwner::run_by_steps`], but returns `false` after an error that may be due to one of several batches.
+    async fn try_by_steps(&self, group: &mut Group) -> bool {
+        while group.update_keys() {
+            match Box::pin(self.step_writer.run_attempt(group, self.create_id(false))).await {
+                Ok(()) => break,
+                Err(Interruption::Aborted) => self.fabric.count_event("batch_retried"),
+                Err(Interruption::Failed(error)) => {
+                    if !error.get_cause().is_timeout() && error.get_cause() != Cause::Cancelled {
+                        return group.requests.len() == 1;
+                    }
                 }
-                true
-            }
-            Err(Interruption::Aborted) => false,
-            Err(Interruption::Failed(error)) => {
-                self.worker.pending.complete(request, Err(error), None);
-                true
-            }
-        };
-        for _ in 0..MAX_REMOVAL_COUNT {
-            if attempt.remove_envelopes().await.is_ok() {
-                break;
-            }
-            self.session.back_off(u32::MAX).await;
-        }
-        has_result
-    }
-}
-
-impl Attempt<'_> {
-    async fn decide_batch(&self) -> Result<(BatchOutcome, DecidedValues), Interruption> {
-        let (owner, keys) = (self.owner, self.keys);
-        let predicted = owner.with_batch(self.request, |batch| predict_changes(batch, keys));
-        let predicted = predicted.ok_or(Interruption::Aborted)?;
-        let previous = self.wrap_values(&predicted).await.map_err(Interruption::from_step_error)?;
-        let evaluation = owner.with_batch(self.request, |it| evaluate_batch(it, keys, &previous));
-        let (outcome, changes) = evaluation.ok_or(Interruption::Aborted)?;
-        let values = DecidedValues { previous, changes };
-        if values.needs_record() {
-            self.correct_intents(&values, &predicted).await?;
-        }
-        self.commit_batch(&values).await?;
-        Ok((outcome, values))
-    }
-
-    /// Returns the previous values. No intent exists before the anchor has its envelope, or it would look aborted.
-    ///
-    /// It wraps the keys in ascending *stages*, each in parallel. It waits for a key only while it has no higher one,
-    /// so batches cannot deadlock.
-    async fn wrap_values(&self, changes: &[Change]) -> Result<Vec<Option<Bytes>>, Error> {
-        let (owner, key_count) = (self.owner, self.keys.len());
-        let mut previous = Vec::with_capacity(key_count);
-        let is_parallel = owner.fabric.has_bug(SeededBug("intent-before-anchor"));
-        let (mut stage_size, mut has_waited) = (if is_parallel { key_count } else { 1 }, false);
-        while previous.len() < key_count {
-            let (start, end) = (previous.len(), key_count.min(previous.len() + stage_size));
-            // The older batches of this worker go first.
-            let is_free = |&index: &usize| {
-                (has_waited && index == start) || !owner.blocked.has_waiter(&self.keys[index])
-            };
-            let wraps = (start..end)
-                .take_while(is_free)
-                .map(|it| self.wrap_value(it, changes[it].get_effect()));
-            let mut values =
-                join_all(wraps).await.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter();
-            previous.extend(values.by_ref().map_while(|value| value));
-            has_waited = previous.len() < end;
-            if has_waited {
-                owner.contended_at.set(Some(owner.fabric.get_time()));
-                self.withdraw_intents((previous.len() + 1..).zip(values)).await?;
-                owner.blocked.wait_for_key(&self.keys[previous.len()], self.request).await?;
-            }
-            stage_size = match has_waited {
-                true => 1,
-                false if owner.expects_conflict() => stage_size * STAGE_GROWTH,
-                false => key_count,
-            };
-        }
-        Ok(previous)
-    }
-
-    /// Restores the keys at the indexes of `values` that are wrapped.
-    async fn withdraw_intents(
-        &self,
-        values: impl Iterator<Item = (usize, Option<Option<Bytes>>)>,
-    ) -> Result<(), Error> {
-        let withdraw_intent = async |(index, value): (usize, Option<Bytes>)| {
-            self.owner.fabric.count_event("intent_withdrawn");
-            self.owner
-                .settler
-                .unwrap_value(&self.keys[index], (self.id, false), value.as_deref())
-                .await
-                .map(drop)
-        };
-        let wrapped = values.filter_map(|(index, value)| Some((index, value?)));
-        join_all(wrapped.map(withdraw_intent)).await.into_iter().collect()
-    }
-
-    /// Wraps the value of the key at `index` and returns it, unless that key has an envelope.
-    async fn wrap_value(
-        &self,
-        index: usize,
-        effect: Effect<'_>,
-    ) -> Result<Option<Option<Bytes>>, Error> {
-        let mut expected: Option<Bytes> = None;
-        loop {
-            let write = Write {
-                key: copy_bytes(&self.keys[index]),
-                value: Some(self.encode_envelope(index, effect, expected.as_deref())),
-                condition: Condition::BatchStep(BatchStep::Prepare),
-                return_previous: true,
-            };
-            match self.owner.blocked.run_prepare(write, self.request).await? {
-                None => return Ok(None),
-                Some(Response::Written { applied: true, previous, .. }) => {
-                    return Ok(Some(previous));
-                }
-                Some(Response::Written { previous, .. }) => expected = previous,
-                Some(response) => unreachable!("{response:?} does not answer a step"),
             }
         }
-    }
-
-    /// Returns the envelope of the key at `index` before the commit.
-    fn encode_envelope(&self, index: usize, effect: Effect<'_>, previous: Option<&[u8]>) -> Bytes {
-        let (kind, keys, effect) = match index {
-            0 => (EnvelopeKind::Pending, &[][..], Effect::None),
-            _ => (EnvelopeKind::Intent, &self.anchor_list[..], effect),
-        };
-        Bytes::from_vec(Envelope { kind, id: self.id, keys, effect, previous }.encode())
-    }
-
-    async fn correct_intents(
-        &self,
-        DecidedValues { previous, changes }: &DecidedValues,
-        predicted: &[Change],
-    ) -> Result<(), Interruption> {
-        let correct_intent = async |index: usize| {
-            self.owner.fabric.count_event("intent_corrected");
-            let (effect, previous) = (changes[index].get_effect(), previous[index].as_deref());
-            let intent = Some(self.encode_envelope(index, effect, previous));
-            let write = create_replacement(&self.keys[index], (self.id, false), intent, true);
-            let response = self.run_step(write).await.map_err(Interruption::from_step_error)?;
-            is_applied(&response).then_some(()).ok_or(Interruption::Aborted)
-        };
-        let indexes = (1..changes.len()).filter(|&index| changes[index] != predicted[index]);
-        join_all(indexes.map(correct_intent)).await.into_iter().collect()
-    }
-
-    /// Replaces the pending envelope. A batch that changes nothing does so too, since that proves that it has had all
-    /// of its envelopes at one moment.
-    async fn commit_batch(&self, values: &DecidedValues) -> Result<(), Interruption> {
-        let (pending, fabric) = (&self.owner.worker.pending, &self.owner.fabric);
-        let has_change = values.changes.iter().any(|change| *change != Change::None);
-        if !pending.set_may_have_applied(self.request, has_change) {
-            return Err(Interruption::Failed(Error::NotApplied(Cause::Timeout)));
-        }
-        let interruption = match self.run_step(self.create_commit(values)).await {
-            Ok(response) if is_applied(&response) => return Ok(()),
-            Ok(_) if fabric.has_bug(SeededBug("commit-aborted-batch")) => return Ok(()),
-            Ok(_) => Interruption::Aborted,
-            Err(error) if has_change && error.may_have_applied() => {
-                return Err(Interruption::Failed(error));
-            }
-            Err(error) => Interruption::from_step_error(error),
-        };
-        _ = pending.set_may_have_applied(self.request, false);
-        Err(interruption)
-    }
-
-    fn create_commit(&self, values: &DecidedValues) -> Write {
-        let (anchor, value) = (&self.keys[0], values.get_value(0));
-        if !values.needs_record() {
-            return create_replacement(anchor, (self.id, false), value.map(copy_bytes), false);
-        }
-        // An intent that outlives the record is aborted, which is right for a key that does not change.
-        let changed = (1..self.keys.len()).filter(|&index| values.changes[index] != Change::None);
-        let record = Envelope {
-            kind: EnvelopeKind::Committed,
-            id: self.id,
-            keys: &encode_keys(changed.map(|index| &self.keys[index][..])),
-            effect: Effect::for_value(value),
-            previous: None,
-        };
-        create_replacement(anchor, (self.id, false), Some(record.encode().into()), true)
-    }
-
-    /// Runs a step that fails with the request.
-    async fn run_step(&self, write: Write) -> Result<Response, Error> {
-        self.owner.worker.pending.run_step(write, Some(self.request)).await
-    }
-
-    /// Settles an attempt whose `values` are known.
-    async fn unwrap_values(&self, values: &DecidedValues) -> Result<(), Error> {
-        let unwrap_value = async |index: usize| {
-            let (key, value) = (&self.keys[index], values.get_value(index));
-            self.owner.settler.unwrap_value(key, (self.id, index == 0), value).await.map(drop)
-        };
-        let results = join_all((1..self.keys.len()).map(unwrap_value)).await;
-        results.into_iter().collect::<Result<(), _>>()?;
-        if values.needs_record() { unwrap_value(0).await } else { Ok(()) }
-    }
-
-    /// Aborts or settles an attempt in any state.
-    async fn remove_envelopes(&self) -> Result<(), Error> {
-        let settler = &self.owner.settler;
-        settler.decide_batch(&self.keys[0], self.id).await?;
-        let removals = self.keys[1..].iter().map(|key| settler.settle_intent(key, self.id, false));
-        join_all(removals).await.into_iter().collect()
-    }
-}
-
-impl DecidedValues {
-    fn get_value(&self, index: usize) -> Option<&[u8]> {
-        self.changes[index].apply_to(&self.previous[index])
-    }
-
-    /// Returns whether a key other than the anchor changes.
-    fn needs_record(&self) -> bool {
-        self.changes[1..].iter().any(|change| *change != Change::None)
+        true
     }
 }

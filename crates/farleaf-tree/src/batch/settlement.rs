@@ -54,12 +54,25 @@ impl Settler {
             EnvelopeKind::Committed => {
                 return self.settle_record(key, envelope).await.map(|()| None);
             }
-            EnvelopeKind::Intent => self.reader.read_decision(anchor, id).await?,
+            EnvelopeKind::Intent => self.read_final_decision(anchor, id).await?,
         };
         if decision == Decision::Undecided {
             return Ok(Some(UndecidedBatch { id, anchor: copy_bytes(anchor) }));
         }
         self.settle_intent(key, id, decision == Decision::Committed).await.map(|()| None)
+    }
+
+    /// As [`EnvelopeReader::read_decision`], but no commit follows [`Decision::Finished`].
+    async fn read_final_decision(&self, anchor: &[u8], id: BatchId) -> Result<Decision, Error> {
+        let decision = self.reader.read_decision(anchor, id).await?;
+        if decision != Decision::Finished || !id.is_direct() {
+            return Ok(decision);
+        }
+        // This write has no effect, but is evaluated under the lock that the owner needs for its commit. If it takes
+        // that lock over, it also undoes a commit that only the backup has.
+        self.fabric.count_event("anchor_of_direct_batch_locked");
+        self.unwrap_value(anchor, (id, false), None).await?;
+        self.reader.read_decision(anchor, id).await
     }
 
     /// Aborts batch `id`, unless it has committed, and removes the envelope of its `anchor`.

@@ -27,7 +27,8 @@ impl Directories {
 
     #[inline]
     pub(super) fn set_directory(&mut self, index: usize, directory: &[u8]) {
-        if self.get_directory(index).0 == directory {
+        // `memcmp` can take a microcode assist for the dangling pointer of an empty slice.
+        if self.get_directory(index).0.iter().eq(directory) {
             return;
         }
         self.ends.resize(self.ends.len().max(index + 1), self.bytes.len() as u32);

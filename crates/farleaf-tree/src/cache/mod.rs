@@ -3,6 +3,7 @@
 //! Children are cached by key range and not by node, so that a refresh can replace a single block.
 
 mod directories;
+mod known_blocks;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ mod tests;
 use farleaf_pool::layout::Pointer;
 use smallvec::SmallVec;
 
+use self::known_blocks::KnownBlocks;
 pub(crate) use self::segment::CachedChild;
 use self::segment::Segment;
 use crate::format::block::Block;
@@ -29,11 +31,14 @@ pub(crate) struct Cache {
     used_bytes: usize,
     capacity_bytes: usize,
     random_state: u64,
+    /// It is `None` after the first eviction.
+    known_blocks: Option<KnownBlocks>,
 }
 
 impl Cache {
     pub(crate) fn new(capacity_bytes: usize) -> Self {
-        Self { levels: Vec::new(), used_bytes: 0, capacity_bytes, random_state: 1 }
+        let known_blocks = Some(KnownBlocks::default());
+        Self { levels: Vec::new(), used_bytes: 0, capacity_bytes, random_state: 1, known_blocks }
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
@@ -91,7 +96,7 @@ impl Cache {
     }
 
     /// Caches the children in valid blocks of `parent`, which come with their slots in key order, in
-    /// place of the children that they overlap.
+    /// place of the children that they overlap. It skips most blocks that it has cached before.
     pub(crate) fn insert_blocks<'a>(
         &mut self,
         parent: Child,
@@ -100,7 +105,11 @@ impl Cache {
         let is_usable = |(_, block): &(usize, Block<'_>)| {
             block.get_level() > 0 && block.get_entry_count() > 0 && !block.is_frozen()
         };
-        let blocks: SmallVec<[_; MAX_INNER_SLOT_COUNT]> = blocks.filter(is_usable).collect();
+        let mut blocks: SmallVec<[_; MAX_INNER_SLOT_COUNT]> = blocks.filter(is_usable).collect();
+        if let Some(known_blocks) = &mut self.known_blocks {
+            let mut record_block = known_blocks.start_read(parent.pointer);
+            blocks.retain(|block| record_block(block));
+        }
         let is_continued = |(_, left): &(usize, Block<'_>), (_, right): &(usize, Block<'_>)| {
             left.get_level() == right.get_level() && right.has_fence(false, &left.get_high(&[]))
         };
@@ -152,6 +161,7 @@ impl Cache {
 
     fn evict_excess(&mut self) {
         while self.used_bytes > self.capacity_bytes {
+            self.known_blocks = None;
             self.evict_segment();
         }
     }

@@ -65,6 +65,12 @@ pub(super) struct Segment {
     /// Slots per unit of a word.
     scale: f32,
     pub(super) is_referenced: Cell<bool>,
+    /// Whether `directories` may have any.
+    has_directories: bool,
+    /// The length of `prefix` if that is less than a word, and otherwise a word.
+    prefix_length: u8,
+    /// The first word of `prefix`.
+    prefix_word: u64,
     prefix: Bytes,
     pub(super) high: Bytes,
     pub(super) parent: Child,
@@ -95,6 +101,9 @@ impl Segment {
             first_word: 0,
             scale: 0.0,
             is_referenced: Cell::new(true),
+            has_directories: false,
+            prefix_length: prefix.len().min(8) as u8,
+            prefix_word: load_word(&prefix),
             prefix,
             high,
             parent,
@@ -118,6 +127,12 @@ impl Segment {
     /// Returns the word of `key`, or the side on which it lies if it lacks the prefix.
     #[inline(always)]
     fn get_word(&self, key: &[u8]) -> Result<u64, Ordering> {
+        if let (Some(head), length @ ..8) =
+            (key.first_chunk::<16>(), usize::from(self.prefix_length))
+            && (load_word(head) ^ self.prefix_word) & !(u64::MAX >> (8 * length)) == 0
+        {
+            return Ok(load_word(&head[length..]) & !0xff | u64::from(LONG) << 4);
+        }
         let prefix_length = self.prefix.len();
         let suffix_length = key.len().saturating_sub(prefix_length);
         match compare_keys(&key[..key.len() - suffix_length], &self.prefix) {
@@ -141,7 +156,7 @@ impl Segment {
         let Some(word) = self.get_word(low).ok().filter(|&word| self.has_room(word, 1)) else {
             return false;
         };
-        self.directories.set_directory(self.slots.len(), directory);
+        self.set_directory(self.slots.len(), directory);
         self.slots.push(Slot { word: word | parent_slot as u64, payload: child.encode() });
         let rest = low.get(self.prefix.len() + WORD_KEY_BYTES..).unwrap_or_default();
         self.slots.extend(rest.chunks(8).map(|chunk| Slot {
@@ -156,6 +171,7 @@ impl Segment {
         let is_compatible = (self.parent, &self.prefix) == (other.parent, &other.prefix)
             && self.has_room(other.slots[0].word, other.slots.len());
         if is_compatible {
+            self.has_directories |= other.has_directories;
             self.directories.append(self.slots.len(), &other.directories);
             self.slots.extend_from_slice(&other.slots);
         }
@@ -235,7 +251,15 @@ impl Segment {
             && old.pointer == new.pointer
         {
             self.slots[index].payload = Child { geometry: new.geometry, ..old }.encode();
-            directory.inspect(|directory| self.directories.set_directory(index, directory));
+            directory.inspect(|directory| self.set_directory(index, directory));
+        }
+    }
+
+    #[inline]
+    fn set_directory(&mut self, index: usize, directory: &[u8]) {
+        self.has_directories |= !directory.is_empty();
+        if self.has_directories {
+            self.directories.set_directory(index, directory);
         }
     }
 
@@ -330,7 +354,12 @@ impl CachedChild<'_> {
 
     #[inline]
     fn get_directory(&self) -> Directory<'_> {
-        self.0.segment.directories.get_directory(self.0.index)
+        let Search { segment, index, .. } = self.0;
+        if segment.has_directories {
+            segment.directories.get_directory(index)
+        } else {
+            Directory(&[])
+        }
     }
 
     /// Returns the child with its geometry, and the position of `key` among its slots from 0 to 1, if the grid or

@@ -96,6 +96,22 @@ fn routes_agree_with_the_latest_blocks_that_were_inserted() {
 }
 
 #[test]
+fn an_unchanged_block_replaces_its_children_only_now_and_then() {
+    let (mut cache, pointer, probe) = (Cache::new(usize::MAX), create_pointer(1), Probe::at(&[5]));
+    let image = encode_parent(pointer, &[[1][..].into(), [9][..].into()], 7, |_| Vec::new());
+    let view = View::from_start(&KEY, pointer, &image.bytes);
+    let mut restores_child = || {
+        cache.insert_blocks(Child::new(pointer, view.geometry), view.iterate_inner_blocks());
+        let route = cache.find_route(0, probe).unwrap();
+        let child = Child::new(create_pointer(8), None);
+        cache.insert_leaves(vec![Route { child, ..route.clone() }]);
+        route.child != child
+    };
+    assert!(restores_child());
+    assert_eq!((0..160).filter(|_| restores_child()).count(), 10);
+}
+
+#[test]
 fn a_leaf_of_timestamp_keys_takes_under_17_bytes_even_after_refreshes() {
     let create_fence = |index: u64| {
         [&[0, 7][..], &(1_800_000_000_000_000 + index * 7919).to_be_bytes()].concat().into()

@@ -43,6 +43,8 @@ pub(crate) struct Delegator {
     pub(super) withheld: RefCell<FxHashMap<LeaseId, WithheldWrites>>,
     /// The writes whose holder has failed or lost their hint. They get a new route once they are admitted.
     pub(super) released: RefCell<WithheldWrites>,
+    /// The holders whose answers have just named a successor, each with that one.
+    handoffs: RefCell<Vec<(LeaseId, LeaseId)>>,
     pub(super) status: Cell<WorkerStatus>,
 }
 
@@ -55,7 +57,7 @@ impl Delegator {
         order: Rc<WriteOrder>,
         admission: Rc<Admission>,
     ) -> Rc<Self> {
-        let (hints, peers, withheld, released, status) = Default::default();
+        let (hints, peers, withheld, released, handoffs, status) = Default::default();
         Rc::new(Self {
             context,
             admission,
@@ -65,6 +67,7 @@ impl Delegator {
             peers,
             withheld,
             released,
+            handoffs,
             status,
         })
     }
@@ -106,6 +109,18 @@ impl Delegator {
     /// Returns the workers that this one has delegated to.
     pub(super) fn list_holders(&self) -> Vec<LeaseId> {
         self.peers.borrow().keys().copied().collect()
+    }
+
+    /// Records the round trip that `holder` reports for its slowest link.
+    pub(super) fn record_link_delay(&self, holder: LeaseId, link_delay: Duration) {
+        if let Some(peer) = self.peers.borrow_mut().get_mut(&holder) {
+            peer.record_link_delay(link_delay, self.fabric.get_time());
+        }
+    }
+
+    /// Returns whether `holder` has answered an operation at `time` or later.
+    pub(super) fn has_answered_since(&self, holder: LeaseId, time: Timestamp) -> bool {
+        self.peers.borrow().get(&holder).is_some_and(|peer| peer.has_answered_since(time))
     }
 
     /// Returns the age of the oldest operation that `holder` has not answered.
@@ -150,6 +165,8 @@ impl Delegator {
         let low = Bytes::from_slice(if probe.is_before(&span.low) { probe.key } else { &span.low });
         let span = Span { low, high: span.high.clone() };
         hints.add_hint(&span, holder, now, Timestamp(0));
+        drop(hints);
+        self.adopt_writes(holder, None);
         if !self.peers.borrow().get(&holder).is_some_and(|peer| peer.is_stalled(&self.session)) {
             let query = RequestMessage::RangeQuery(&span.low);
             self.outbox.send_request(holder, 0, |stream| query.encode(stream));
@@ -165,12 +182,26 @@ impl Delegator {
             let initial_count = peer.get_unanswered_count();
             let (consumed_count, needs_echo) = self.handle_answers(holder, peer, bytes, retries);
             echo_requesters.extend(needs_echo.then_some(holder));
-            peer.record_answers(consumed_count, initial_count - peer.get_unanswered_count());
-            peer.update_window(self.fabric.get_time(), self.admission.get_lock_cache_time());
+            peer.record_answers(
+                consumed_count,
+                initial_count - peer.get_unanswered_count(),
+                self.fabric.get_time(),
+            );
+            let (now, target_latency) =
+                (self.fabric.get_time(), self.admission.get_lock_cache_time());
+            peer.update_window(now, target_latency);
+            let withheld = peer
+                .has_withheld_writes
+                .then(|| Some(self.withheld.borrow().get(&holder)?.get_age(now)));
+            peer.measure_latency(withheld.flatten().unwrap_or_default(), target_latency);
             (consumed_count, peer.get_unanswered_count() * peer.estimate_answer_length())
         });
         for holder in echo_requesters {
             self.send_updates(holder, peers.entry(holder).or_default());
+        }
+        drop(peers);
+        for (holder, successor) in self.handoffs.take() {
+            self.adopt_writes(successor, Some(holder));
         }
     }
 
@@ -244,12 +275,20 @@ impl Delegator {
             Redirect::Retry => {}
             Redirect::Lock => hints.cut_hint(probe, holder, None),
             Redirect::LockBelow(key) => hints.cut_hint(probe, holder, Some(key)),
+            // The successor of this worker has found the tail still locked.
+            Redirect::Successor(successor)
+                if successor.0 == self.session.get_lease_id()
+                    && hints.is_handed_off(probe, self.fabric.get_time()) => {}
             Redirect::Successor(successor) => {
                 let ((successor, span), now) = (*successor, self.fabric.get_time());
                 // The holder keeps the leaves that it has split off.
                 hints.shorten_hint(probe, holder, &span.low);
                 if self.can_delegate_to(successor) {
                     hints.add_hint(&span, successor, now, now + self.session.get_overdue_time());
+                    let mut handoffs = self.handoffs.borrow_mut();
+                    if !handoffs.contains(&(holder, successor)) {
+                        handoffs.push((holder, successor));
+                    }
                 }
             }
         }
@@ -283,7 +322,7 @@ impl Delegator {
             }
         }
         if let Some(mut writes) = self.withheld.borrow_mut().remove(&holder) {
-            writes.move_writes(&mut self.released.borrow_mut(), |_, _| true);
+            writes.move_writes(&mut self.released.borrow_mut(), |_| true);
         }
         retries
     }

@@ -9,11 +9,17 @@ use crate::key::Probe;
 use crate::range_map::{PREFETCH_GROUP, RangeMap};
 use crate::request::{Bytes, Span};
 
+/// A hint outlasts this many mean intervals between its uses. Each worker writes only rarely to a tail that all of
+/// them together keep locked.
+const IDLE_INTERVAL_COUNT: u32 = 6;
+
 /// The worker that probably holds the leaves of `span`.
 struct Hint {
     span: Span,
     holder: LeaseId,
+    added_at: Timestamp,
     used_at: Timestamp,
+    use_count: u32,
     /// The holder is a successor that may not have taken the locks yet, until this time.
     redirected_until: Timestamp,
     /// This worker has named that successor.
@@ -21,11 +27,16 @@ struct Hint {
 }
 
 impl Hint {
+    fn new(span: &Span, holder: LeaseId, now: Timestamp, redirected_until: Timestamp) -> Self {
+        let (span, added_at, used_at) = (span.clone(), now, now);
+        Self { span, holder, added_at, used_at, use_count: 0, redirected_until, is_handoff: false }
+    }
+
     /// Returns the holder, unless `probe` is left of the span. The hint then does not expire.
     #[inline(always)]
     fn use_for_probe(&mut self, probe: Probe<'_>, now: Timestamp) -> Option<Destination> {
         (!probe.is_before(&self.span.low)).then(|| {
-            self.used_at = now;
+            (self.used_at, self.use_count) = (now, self.use_count.saturating_add(1));
             Destination { holder: self.holder, is_redirected: now < self.redirected_until }
         })
     }
@@ -50,10 +61,7 @@ impl Hints {
         now: Timestamp,
         redirected_until: Timestamp,
     ) {
-        self.0.insert(
-            &span.high,
-            Hint { span: span.clone(), holder, used_at: now, redirected_until, is_handoff: false },
-        );
+        self.0.insert(&span.high, Hint::new(span, holder, now, redirected_until));
     }
 
     /// As [`Hints::add_hint`], for a whole hot range. It replaces the hints for its leaves, each of which would
@@ -75,8 +83,7 @@ impl Hints {
         now: Timestamp,
         redirected_until: Timestamp,
     ) {
-        let hint =
-            Hint { span: span.clone(), holder, used_at: now, redirected_until, is_handoff: true };
+        let hint = Hint { is_handoff: true, ..Hint::new(span, holder, now, redirected_until) };
         self.0.insert(&span.high, hint);
     }
 
@@ -144,16 +151,25 @@ impl Hints {
         self.0.list_values().map(|hint| (hint.span.clone(), hint.holder)).collect()
     }
 
-    /// As [`Hints::remove_holder`], but keeps the ranges whose locks `holder` may still be taking at `now`.
-    pub(super) fn remove_stalled_holder(&mut self, holder: LeaseId, now: Timestamp) {
-        self.0.retain(|hint| hint.holder != holder || now < hint.redirected_until);
+    /// Returns the high fence and the holder of each hint that names one of `holders`, unless that may still be taking
+    /// the locks at `now`.
+    pub(super) fn list_fences(&self, holders: &[LeaseId], now: Timestamp) -> Vec<(Bytes, LeaseId)> {
+        let hints = self
+            .0
+            .list_values()
+            .filter(|it| holders.contains(&it.holder) && now >= it.redirected_until);
+        hints.map(|hint| (hint.span.high.clone(), hint.holder)).collect()
     }
 
     pub(super) fn remove_holder(&mut self, holder: LeaseId) {
         self.0.retain(|hint| hint.holder != holder);
     }
 
+    /// Removes the hints that have been unused for `lifetime`, and for longer than is usual between their uses.
     pub(super) fn remove_unused(&mut self, now: Timestamp, lifetime: Duration) {
-        self.0.retain(|hint| now - hint.used_at < lifetime);
+        self.0.retain(|hint| {
+            let interval = (hint.used_at - hint.added_at) / hint.use_count.max(1);
+            now - hint.used_at < lifetime.max(interval.min(lifetime) * IDLE_INTERVAL_COUNT)
+        });
     }
 }

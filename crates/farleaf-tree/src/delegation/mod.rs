@@ -7,15 +7,17 @@
 //! | `sending`, `withheld` | The writes that wait for room in the window of their holder |
 //! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
 //! | `superseding` | The puts of slow senders, whose echoes are too late for a hot key |
-//! | `handoff` | Which worker should hold a hot range |
+//! | `handoff`, `overload` | Which worker should hold a hot range |
 //! | `resumption` | The holders of the hot ranges in a new epoch |
 //! | `progress` | The delays of this worker, which it reports to the others |
 //! | `proxy` | The faster worker that locks leaves for this one |
 //! | `revocation` | The lease of a holder that hardly progresses |
 
+mod compression;
 mod delegator;
 mod handoff;
 mod hints;
+mod overload;
 mod parking;
 mod peer;
 mod progress;

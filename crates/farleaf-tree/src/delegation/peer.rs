@@ -5,20 +5,26 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use farleaf_fabric::Timestamp;
+use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::Session;
 
+use super::compression::PreviousPut;
 use super::delegator::MAX_EXPECTED_BYTES;
 use crate::action::Action;
 use crate::context::Context;
 use crate::format::block::Block;
-use crate::message::{RequestMessage, WorkerStatus};
+use crate::message::{EXCESS_LATENCY_UNIT, RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Rejection};
 use crate::pending::RequestId;
 use crate::write_order::WriteOrder;
 
 /// The window of a holder fills at most two commits.
 const MAX_WINDOW_BYTES: usize = 2 << 20;
+/// A shorter request counts as this much of a window, which also bounds the unknown outcomes after a failure.
+const MIN_REQUEST_BYTES: u32 = 32;
+/// An answer takes up to this many round trips of its holder. The window covers them, up to `MAX_HOLDER_LATENCY`.
+const HOLDER_ROUND_TRIPS: u32 = 16;
+const MAX_HOLDER_LATENCY: Duration = Duration::from_secs(1);
 
 /// An operation for a holder.
 pub(crate) enum Delegated {
@@ -95,11 +101,15 @@ pub(super) struct Peer {
     /// Operations sent from `first_sequence` on. Answered ones are `None`, and the first is not.
     sent: VecDeque<Option<SentOperation>>,
     pub(super) has_withheld_writes: bool,
+    /// The holder from which it has taken over withheld writes, and the time of that.
+    pub(super) predecessor: Option<(LeaseId, Timestamp)>,
+    /// As in [`WorkerStatus`].
+    pub(super) excess_latency: Duration,
     first_sequence: u64,
     last_answered: u64,
     /// The operations before this sequence number have been withdrawn.
     withdrawn_end: u64,
-    /// When the predecessor of the first of `sent` was answered, and how long that had taken.
+    /// When the last answer arrived, and how long the predecessor of the first of `sent` had taken.
     answered_at: Timestamp,
     latency: Duration,
     unanswered_count: u64,
@@ -110,12 +120,15 @@ pub(super) struct Peer {
     /// By how much the window exceeds its minimum.
     window_growth_bytes: f32,
     window_updated_at: Timestamp,
+    /// How long the links of the holder make its answers take, and until when that report counts.
+    link_latency: (Duration, Timestamp),
     /// A moving average of the bytes per answer.
     answer_length: f32,
     /// The ticks that have arrived since the last echo.
     pub(super) unechoed_count: u64,
     /// The status of this worker that was sent last.
     pub(super) status: Option<WorkerStatus>,
+    pub(super) previous_put: PreviousPut,
 }
 
 impl Peer {
@@ -133,7 +146,8 @@ impl Peer {
     /// Adds an operation whose request is at `offsets` of the stream to the peer.
     #[inline]
     pub(super) fn add_sent(&mut self, sent: Delegated, offsets: Range<u64>, sent_at: Timestamp) {
-        let (end_offset, byte_count) = (offsets.end, (offsets.end - offsets.start) as u32);
+        let (end_offset, byte_count) =
+            (offsets.end, MIN_REQUEST_BYTES.max((offsets.end - offsets.start) as u32));
         self.unanswered_bytes += byte_count as usize;
         self.unanswered_count += 1;
         self.sent.push_back(Some(SentOperation { sent, end_offset, byte_count, sent_at }));
@@ -157,8 +171,7 @@ impl Peer {
         self.unanswered_bytes -= byte_count as usize;
         self.answered_bytes += byte_count as usize;
         if index == 0 {
-            let now = session.fabric.get_time();
-            (self.answered_at, self.latency) = (now, now - sent_at);
+            self.latency = session.fabric.get_time() - sent_at;
             while self.sent.pop_front_if(|sent| sent.is_none()).is_some() {
                 self.first_sequence += 1;
             }
@@ -179,13 +192,36 @@ impl Peer {
         self.sent.iter().flatten().filter_map(|operation| operation.sent.get_request_id())
     }
 
+    /// Records that the slowest link of the holder has a round trip of `link_delay`.
+    pub(super) fn record_link_delay(&mut self, link_delay: Duration, now: Timestamp) {
+        let latency = MAX_HOLDER_LATENCY.min(link_delay * HOLDER_ROUND_TRIPS);
+        if latency >= self.link_latency.0 || now > self.link_latency.1 {
+            self.link_latency = (latency, now + latency);
+        }
+    }
+
     /// Adds the requests that have been answered since the last call to the window. Earlier ones count less, by a
     /// factor of e for each `target_latency`, and so do those that have taken longer than that.
     pub(super) fn update_window(&mut self, now: Timestamp, target_latency: Duration) {
+        let (latency, expires_at) = self.link_latency;
+        let target_latency =
+            if now <= expires_at { latency.max(target_latency) } else { target_latency };
         let elapsed = now - std::mem::replace(&mut self.window_updated_at, now);
         let weight = target_latency.div_duration_f32(self.latency).min(1.0);
         self.window_growth_bytes *= (-elapsed.div_duration_f32(target_latency)).exp();
         self.window_growth_bytes += std::mem::take(&mut self.answered_bytes) as f32 * weight;
+    }
+
+    /// Sets `excess_latency`. The oldest withheld write has `withheld_age`.
+    pub(super) fn measure_latency(&mut self, withheld_age: Duration, target_latency: Duration) {
+        let excess = withheld_age + self.latency.saturating_sub(target_latency);
+        self.excess_latency =
+            EXCESS_LATENCY_UNIT * excess.div_duration_f32(EXCESS_LATENCY_UNIT) as u32;
+    }
+
+    /// Returns whether an answer has arrived at `time` or later.
+    pub(super) fn has_answered_since(&self, time: Timestamp) -> bool {
+        self.answered_at >= time
     }
 
     /// Returns whether a further write may be sent. The window is `min_window_bytes`, plus the requests that the
@@ -200,8 +236,9 @@ impl Peer {
     }
 
     /// Records that `byte_count` bytes have brought `answer_count` answers.
-    pub(super) fn record_answers(&mut self, byte_count: usize, answer_count: u64) {
+    pub(super) fn record_answers(&mut self, byte_count: usize, answer_count: u64, now: Timestamp) {
         if answer_count > 0 {
+            self.answered_at = now;
             self.answer_length +=
                 (byte_count as f32 / answer_count as f32 - self.answer_length) / 4.0;
         }

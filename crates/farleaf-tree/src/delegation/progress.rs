@@ -4,6 +4,7 @@
 //! counts the steps for which it runs, and [a worker that waits for it](super::revocation) decides.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,6 +21,11 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const STEP_TIME: Duration = Duration::from_millis(20);
 /// A series of pauses ends after this many steps without one.
 const PUNCTUAL_STEP_COUNT: u32 = 10;
+/// The duration of a series goes back only as far as the worker has run for less than this in total. One that runs
+/// for a tenth of the time therefore keeps its lease, however long the series is.
+const PROGRESS_TIME: Duration = Duration::from_millis(100);
+/// A series of this many steps lasts for longer than any waiter allows.
+const MAX_STEP_COUNT: usize = 256;
 
 pub(crate) struct ProgressReporter {
     context: Rc<Context>,
@@ -81,7 +87,10 @@ impl ProgressReporter {
     async fn count_steps(self: Rc<Self>, mut pause: Duration) {
         let (mut step_count, mut steps_since_pause) = (0_u32, 0);
         let (mut steps_since_long_pause, mut unlock_due_at) = (u32::MAX, None);
-        let (started_at, first_pause) = (self.fabric.get_time(), pause);
+        // The start of each step, and for how long the worker ran in it.
+        let mut steps = VecDeque::new();
+        let mut started_at =
+            Timestamp(self.fabric.get_time().0.saturating_sub(pause.as_nanos() as u64));
         self.fabric.count_event("pause_reported");
         while steps_since_pause < PUNCTUAL_STEP_COUNT {
             let now = self.fabric.get_time();
@@ -97,11 +106,19 @@ impl ProgressReporter {
                 leaves.iter().map(|it| now - it.locked_at.get().max(due_at)).max()
             });
             let (duration, lock_time) =
-                (now - started_at + first_pause, lock_time.unwrap_or_default());
+                (STEP_TIME.max(now - started_at), lock_time.unwrap_or_default());
             self.series.set(Some(PauseSeries { duration, lock_time, step_count }));
             self.publish_report();
             let work_time = self.measure_work(self.fabric.sleep(STEP_TIME)).await;
             pause = (self.fabric.get_time() - now).saturating_sub(work_time);
+            let run_time = if pause < 2 * STEP_TIME { work_time.max(STEP_TIME) } else { work_time };
+            steps.push_back((now, run_time));
+            while steps.len() > MAX_STEP_COUNT
+                || steps.iter().map(|it| it.1).sum::<Duration>() > PROGRESS_TIME
+            {
+                started_at =
+                    steps.pop_front().map_or(started_at, |(time, run_time)| time + run_time);
+            }
             let new_count = 1.max(work_time.div_duration_f64(STEP_TIME).round() as u32);
             step_count = step_count.wrapping_add(new_count);
             steps_since_long_pause = steps_since_long_pause.saturating_add(new_count);

@@ -1,6 +1,7 @@
 //! The serving side of delegation: requests become operations, and results become answers.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,21 +9,18 @@ use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
+use super::compression::{ExpansionError, PreviousPut, is_similar_put};
 use super::delegator::{MAX_BACKLOG_BYTES, MAX_EXPECTED_BYTES};
+use crate::action::ActionHeader;
 use crate::context::{Context, deref_to_context};
 use crate::delay::{MIN_SLOW_DELAY, SLOW_FACTOR, get_longest};
+use crate::entries::{SHORT_BYTES, append_leading};
 use crate::message::{
-    AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus, encode_result,
+    AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus, encode_results,
 };
-use crate::operation::{
-    Arrival, Operation, OperationResult, OperationState, OperationStates, Origin, Redirect,
-    RemoteOrigin, Sender,
-};
+use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
 use crate::request::Span;
 use crate::write_order::WriteOrder;
-
-/// The list of the operations of a chunk grows only if their messages are shorter than this.
-const TYPICAL_MESSAGE_BYTES: usize = 32;
 
 /// What another worker has asked for, besides operations.
 pub(crate) enum RemoteRequest<'a> {
@@ -35,6 +33,7 @@ struct Client {
     request_count: u64,
     status: WorkerStatus,
     active_at: Timestamp,
+    previous_put: PreviousPut,
 }
 
 pub(crate) struct Responder {
@@ -43,6 +42,8 @@ pub(crate) struct Responder {
     order: Rc<WriteOrder>,
     /// By slot.
     clients: RefCell<Vec<Option<Client>>>,
+    /// The buffer for the operations of one arrival.
+    headers: RefCell<Vec<ActionHeader>>,
     unanswered_count: Cell<usize>,
     /// Whether most of the recent senders are slow.
     pub(super) has_slow_majority: Cell<bool>,
@@ -52,9 +53,16 @@ deref_to_context!(Responder);
 
 impl Responder {
     pub(crate) fn start(context: Rc<Context>, inbox: Rc<Inbox>, order: Rc<WriteOrder>) -> Rc<Self> {
-        let (clients, unanswered_count, has_slow_majority) = Default::default();
-        let responder =
-            Rc::new(Self { context, inbox, order, clients, unanswered_count, has_slow_majority });
+        let (clients, headers, unanswered_count, has_slow_majority) = Default::default();
+        let responder = Rc::new(Self {
+            context,
+            inbox,
+            order,
+            clients,
+            headers,
+            unanswered_count,
+            has_slow_majority,
+        });
         responder.spawner.spawn(responder.clone().watch_senders());
         responder
     }
@@ -80,43 +88,79 @@ impl Responder {
         entry.take_if(|it| it.sender.lease != lease).inspect(|it| it.sender.has_ended.set(true));
         let client = entry.get_or_insert_with(|| self.create_client(slot, lease));
         client.sender.received_at.set(received_at);
-        let (sender, stamp) = (client.sender.clone(), self.order.get_stamp());
-        let (mut rest, mut consumed_count) = (bytes, 0);
-        let mut states = Vec::with_capacity(bytes.len() / TYPICAL_MESSAGE_BYTES);
-        while let Some(message) = RequestMessage::decode(&mut rest) {
-            if !message.is_valid() {
-                self.report_invalid_message(lease);
-                break;
-            }
-            let offset = std::mem::replace(&mut consumed_count, bytes.len() - rest.len());
-            match message {
-                RequestMessage::Operation(action) => {
-                    states.push(OperationState::new(action, bytes, offset))
-                }
-                RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
-                RequestMessage::RangeQuery(key) => handle(RemoteRequest::RangeQuery(&sender, key)),
-                RequestMessage::Echo(step) => sender.echo.update(|echo| echo.saturating_add(step)),
-                RequestMessage::Withdrawal(end) => sender.first_sequence.set(end),
-                RequestMessage::Status(status) => {
-                    client.status = status;
-                    sender.has_backlog.set(status.has_backlog && !self.is_slow(&status));
-                    sender.slow_delay.set(self.is_slow(&status).then_some(status.peak_delay));
-                }
-            }
-        }
+        // A similar put grows by its prefix and its lengths.
+        let mut messages = Vec::with_capacity(bytes.len() * 3 / 2 + SHORT_BYTES);
+        let mut headers = self.headers.borrow_mut();
+        headers.clear();
+        let consumed_count =
+            self.decode_messages(client, bytes, (&mut messages, &mut headers), handle);
         if bytes.len() - consumed_count > MAX_MESSAGE_BYTES {
             self.report_invalid_message(lease);
         }
-        if let count @ 1.. = states.len() {
-            let remote = RemoteOrigin { sender, first_sequence: client.request_count, received_at };
-            let contents = (bytes[..consumed_count].to_vec(), OperationStates::from_vec(states));
-            operations.extend(Arrival::create_operations(contents, Origin::Remote(remote), stamp));
-            (client.active_at, client.request_count) =
-                (received_at, client.request_count + count as u64);
+        if let count @ 1.. = headers.len() {
+            let (sender, first_sequence) = (client.sender.clone(), client.request_count);
+            let remote = RemoteOrigin { sender, first_sequence, received_at };
+            Operation::append_remote(
+                (messages, &headers),
+                remote,
+                self.order.get_stamp(),
+                operations,
+            );
+            (client.active_at, client.request_count) = (received_at, first_sequence + count as u64);
             self.unanswered_count.update(|unanswered_count| unanswered_count + count);
             self.update_statistics(|statistics| statistics.delegated_served += count as u64);
         }
         consumed_count
+    }
+
+    /// Appends the long messages of the whole operations in `bytes` to `messages`, and describes them in `headers`.
+    /// Applies the other messages to `client` or passes them to `handle`, and returns the length of all.
+    #[inline]
+    fn decode_messages(
+        &self,
+        Client { sender, status, previous_put, .. }: &mut Client,
+        bytes: &[u8],
+        (messages, headers): (&mut Vec<u8>, &mut Vec<ActionHeader>),
+        handle: impl Fn(RemoteRequest<'_>),
+    ) -> usize {
+        let mut rest = bytes;
+        while let start @ &[tag, ..] = rest {
+            let offset = bytes.len() - start.len();
+            if is_similar_put(tag) {
+                match previous_put.expand_put(&mut rest, messages) {
+                    Ok(header) => headers.push(header),
+                    Err(ExpansionError::Incomplete) => return offset,
+                    Err(ExpansionError::Invalid) => {
+                        self.report_invalid_message(sender.lease);
+                        return offset;
+                    }
+                }
+                continue;
+            }
+            let Some(message) = RequestMessage::decode(&mut rest) else { return offset };
+            if !message.is_valid() {
+                self.report_invalid_message(sender.lease);
+                return offset;
+            }
+            match message {
+                RequestMessage::Operation(action) => {
+                    let header = ActionHeader::new(action, start, 0);
+                    previous_put.record_action(action, header);
+                    headers.push(header.shift_offset(messages.len()));
+                    append_leading(messages, start, start.len() - rest.len());
+                }
+                RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
+                RequestMessage::RangeQuery(key) => handle(RemoteRequest::RangeQuery(sender, key)),
+                RequestMessage::Echo(step) => sender.echo.update(|echo| echo.saturating_add(step)),
+                RequestMessage::Withdrawal(end) => sender.first_sequence.set(end),
+                RequestMessage::Status(new) => {
+                    *status = new;
+                    sender.has_backlog.set(status.has_backlog && !self.is_slow(status));
+                    sender.slow_delay.set(self.is_slow(status).then_some(status.peak_delay));
+                }
+            }
+        }
+        bytes.len()
     }
 
     fn create_client(&self, slot: u32, lease: LeaseId) -> Client {
@@ -134,9 +178,10 @@ impl Responder {
             last_answered,
             last_tick,
             requested_tick,
+            answer_index: Cell::default(),
         };
-        let (request_count, status, active_at) = Default::default();
-        Client { sender: Rc::new(sender), request_count, status, active_at }
+        let (request_count, status, active_at, previous_put) = Default::default();
+        Client { sender: Rc::new(sender), request_count, status, active_at, previous_put }
     }
 
     async fn watch_senders(self: Rc<Self>) {
@@ -157,16 +202,10 @@ impl Responder {
         status.has_proxy || status.peak_delay > MIN_SLOW_DELAY.max(own_delay * SLOW_FACTOR)
     }
 
-    /// Returns whether the sender with `slot` is live and [has a backlog](Sender::has_backlog).
-    pub(crate) fn has_backlog(&self, slot: u32) -> bool {
-        let clients = self.clients.borrow();
-        let client = clients.get(slot as usize).and_then(Option::as_ref);
-        client.is_some_and(|it| it.sender.has_backlog.get() && !it.sender.has_ended.get())
-    }
-
+    /// Returns whether a live sender [has a backlog](Sender::has_backlog).
     pub(crate) fn has_any_backlog(&self) -> bool {
-        let slot_count = self.clients.borrow().len() as u32;
-        (0..slot_count).any(|slot| self.has_backlog(slot))
+        let has_backlog = |it: &Client| it.sender.has_backlog.get() && !it.sender.has_ended.get();
+        self.clients.borrow().iter().flatten().any(has_backlog)
     }
 
     /// Returns the workers that have sent any message.
@@ -189,14 +228,25 @@ impl Responder {
         let Some(remote) = operation.get_remote() else {
             return operation.complete_locally(self, result);
         };
-        let (sender, sequence) = (&*remote.sender, operation.get_sequence(remote));
-        self.unanswered_count.update(|count| count - 1);
-        let sequence_step = sequence.wrapping_sub(sender.last_answered.replace(sequence)) as i64;
+        let sequence = operation.get_sequence(remote);
+        self.send_results(&remote.sender, sequence..sequence + 1, &result);
+    }
+
+    /// Answers the requests of `sender` with the numbers `sequences`, which all have `result`.
+    #[inline(always)]
+    pub(crate) fn send_results(
+        &self,
+        sender: &Sender,
+        Range { start, end }: Range<u64>,
+        result: &OperationResult,
+    ) {
+        self.unanswered_count.update(|count| count - (end - start) as usize);
+        let sequence_step = start.wrapping_sub(sender.last_answered.replace(end - 1)) as i64;
         self.send_answer(sender, |stream| {
             if stream.is_empty() {
                 self.encode_tick(sender, stream, false);
             }
-            encode_result(stream, sequence_step, &result);
+            encode_results(stream, sequence_step, result, (end - start) as usize);
         });
     }
 

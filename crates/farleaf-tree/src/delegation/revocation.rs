@@ -81,6 +81,8 @@ impl HolderMonitor {
     async fn wait_until_overdue(&self, holder: LeaseId) -> Option<Duration> {
         let mut report = self.read_delayed_report(holder).await?;
         let mut changed_at = self.fabric.get_time();
+        // The last time at which its links were not known to be slow.
+        let mut prompt_at = changed_at;
         let mut reports = VecDeque::from([report]);
         let mut shortest_read_time = MAX_READ_TIME;
         while self.watched.borrow()[&holder] > 0 {
@@ -98,6 +100,9 @@ impl HolderMonitor {
             if std::mem::replace(&mut report, next_report?) != report {
                 changed_at = now;
             }
+            if !self.is_distant(&report) {
+                prompt_at = now;
+            }
             reports.extend(is_punctual.then_some(report));
             if reports.len() > COMPARED_STEP_COUNT {
                 let (first, report_age) = (reports.pop_front()?, now - changed_at);
@@ -106,8 +111,10 @@ impl HolderMonitor {
                     .max(self.delegator.get_wait_time(holder))
                     .max(self.delegator.get_write_age(holder));
                 let timeout = self.get_wait_timeout();
-                let has_slow_link = report.link_delay > MAX_HOLDER_DELAY
-                    && self.has_slow_link(&report, SLOW_FACTOR);
+                // A stall of a memory server is no reason, and nor are the queues of a holder that answers.
+                let has_slow_link = reports.iter().all(|report| self.is_distant(report))
+                    && (now + report.link_delay > prompt_at + timeout
+                        || !self.delegator.has_answered_since(holder, prompt_at));
                 // A backlog from before the pauses is no reason for a revocation.
                 let paused_time = find_paused_time(&first, &report).map(|it| it + report_age);
                 let is_paused = paused_time > Some(timeout);
@@ -126,7 +133,13 @@ impl HolderMonitor {
     /// Returns the report of `holder`, if that has a series of pauses or a slow link.
     async fn read_delayed_report(&self, holder: LeaseId) -> Option<ProgressReport> {
         let report = self.session.read_progress_report(holder).await?;
+        self.delegator.record_link_delay(holder, report.link_delay);
         (report.series.is_some() || self.has_slow_link(&report, 1)).then_some(report)
+    }
+
+    /// Returns whether the holder of `report` has a link on which it cannot finish its commits in time.
+    fn is_distant(&self, report: &ProgressReport) -> bool {
+        report.link_delay > MAX_HOLDER_DELAY && self.has_slow_link(report, SLOW_FACTOR)
     }
 
     /// Returns whether the holder of `report` has a link that is `factor` times slower than any of this worker.

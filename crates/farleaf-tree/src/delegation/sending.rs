@@ -2,6 +2,8 @@
 //!
 //! A write is withheld while its holder is stalled, its [window](Peer::has_room) is full, or earlier writes wait.
 
+use std::time::Duration;
+
 use farleaf_fabric::LeaseId;
 
 use super::hints::Destination;
@@ -12,10 +14,10 @@ use crate::key::Probe;
 use crate::message::WorkerStatus;
 use crate::operation::Operation;
 use crate::pending::RequestId;
+use crate::request::Bytes;
 
-/// This many of the writes that are withheld from a stalled holder try the locks again. All of a long backlog
-/// would fill the limit on running writes.
-const PROBE_COUNT: usize = 512;
+/// The writes that move to a successor wait for at most this long for the answers of its predecessor.
+const MAX_DECLINE_TIME: Duration = Duration::from_millis(500);
 
 impl Delegator {
     /// Sends a new write straight from its request, or withholds it.
@@ -63,7 +65,7 @@ impl Delegator {
         let mut send_action = |action: Action<'_>| {
             self.outbox.send_request(holder, peer.estimate_answer_length(), |stream| {
                 peer.encode_updates(stream, self.get_status(peer));
-                action.encode(stream, is_redirected);
+                peer.previous_put.encode_action(action, stream, is_redirected);
             })
         };
         let offsets = match &operation {
@@ -85,7 +87,7 @@ impl Delegator {
     #[inline]
     fn get_status(&self, peer: &Peer) -> WorkerStatus {
         let has_backlog = peer.has_withheld_writes || self.admission.has_backlog();
-        WorkerStatus { has_backlog, ..self.status.get() }
+        WorkerStatus { has_backlog, excess_latency: peer.excess_latency, ..self.status.get() }
     }
 
     /// Sends `holder` the latest echo and the status of this worker, without an operation.
@@ -113,6 +115,31 @@ impl Delegator {
         destination.filter(|it| it.holder == holder)
     }
 
+    /// Moves the waiting writes whose hints now name `holder` to its queue, so that no later write precedes them there.
+    /// They are the released ones, and those that are withheld from its `predecessor`.
+    pub(super) fn adopt_writes(&self, holder: LeaseId, predecessor: Option<LeaseId>) {
+        let (mut withheld, mut peers) = (self.withheld.borrow_mut(), self.peers.borrow_mut());
+        let (mut adopted, mut released) =
+            (withheld.remove(&holder).unwrap_or_default(), self.released.borrow_mut());
+        let initial_count = adopted.get_length();
+        let is_adopted = |id| self.find_destination(id, holder).is_some();
+        let source = predecessor.and_then(|it| withheld.get_mut(&it));
+        for writes in source.into_iter().chain([&mut *released]) {
+            if writes.check_sample(is_adopted) {
+                self.fabric.count_event("withheld_writes_moved");
+                writes.move_writes(&mut adopted, is_adopted);
+            }
+        }
+        let peer = peers.entry(holder).or_default();
+        if adopted.get_length() > initial_count {
+            peer.predecessor = predecessor.map(|it| (it, self.fabric.get_time()));
+        }
+        if !adopted.is_empty() || peer.has_withheld_writes {
+            self.report_withheld_writes(holder, peer, true);
+            withheld.insert(holder, adopted);
+        }
+    }
+
     /// Sends the withheld writes whose holders have room, for as long as `can_start` holds. Adds those that
     /// need a new route to `retries`.
     pub(crate) fn start_withheld_writes(
@@ -125,7 +152,18 @@ impl Delegator {
             retries.extend(write.into_operation(self, &self.order));
         }
         self.withheld.borrow_mut().retain(|&holder, writes| {
+            // The writes that a predecessor has yet to decline are older, and would leave a gap.
+            let predecessor = peers.get(&holder).and_then(|peer| peer.predecessor);
+            if let Some((predecessor, adopted_at)) = predecessor
+                && let Some(peer) =
+                    peers.get(&predecessor).filter(|it| !it.is_stalled(&self.session))
+                && peer.get_oldest_send_time().is_some_and(|time| time < adopted_at)
+                && self.fabric.get_time() < adopted_at + MAX_DECLINE_TIME
+            {
+                return true;
+            }
             let peer = peers.entry(holder).or_default();
+            peer.predecessor = None;
             while self.has_room(peer)
                 && let Some(write) = writes.pop_write(pending, |_| can_start())
             {
@@ -139,17 +177,28 @@ impl Delegator {
         });
     }
 
-    /// Forgets the hints of the stalled holders. One that is slow or has a broken route may have unlocked its
-    /// leaves long before its answers arrive. The oldest withheld writes and any new ones then try the locks, which
-    /// restores the hints that still hold. The next call releases the writes of the other hints.
-    pub(crate) fn forget_stalled_holders(&self) {
+    /// Returns the high fence and the holder of each hint whose holder is stalled while writes wait for it.
+    pub(crate) fn list_stalled_hints(&self) -> Vec<(Bytes, LeaseId)> {
+        let peers = self.peers.borrow();
+        let mut holders: Vec<_> = self.withheld.borrow().keys().copied().collect();
+        holders.retain(|holder| peers[holder].is_stalled(&self.session));
+        if holders.is_empty() {
+            return Vec::new();
+        }
+        self.fabric.count_event("holder_stalled");
+        self.hints.borrow().list_fences(&holders, self.fabric.get_time())
+    }
+
+    /// Forgets the hints of `list_stalled_hints` that no longer hold, and releases the writes that wait for a stalled
+    /// holder without a hint.
+    pub(crate) fn forget_hints(&self, hints: impl Iterator<Item = (Bytes, LeaseId)>) {
+        for (high, holder) in hints {
+            self.hints.borrow_mut().cut_hint(Probe::below(&high), holder, None);
+        }
         for (&holder, writes) in self.withheld.borrow_mut().iter_mut() {
             if self.peers.borrow()[&holder].is_stalled(&self.session) {
-                self.fabric.count_event("holder_stalled");
-                let is_released =
-                    |index, id| index < PROBE_COUNT || self.find_destination(id, holder).is_none();
+                let is_released = |id| self.find_destination(id, holder).is_none();
                 writes.move_writes(&mut self.released.borrow_mut(), is_released);
-                self.hints.borrow_mut().remove_stalled_holder(holder, self.fabric.get_time());
             }
         }
     }

@@ -4,11 +4,14 @@
 //! here has cost the pool nothing (journal/holder-backlog.md).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 
 use super::peer::Delegated;
 use crate::pending::{PendingTable, RequestId};
+
+const SAMPLE_COUNT: usize = 16;
 
 /// They leave in the order of their submission, in which time-ordered keys ascend.
 #[derive(Default)]
@@ -29,10 +32,16 @@ impl WithheldWrites {
         self.writes.is_empty()
     }
 
+    /// Returns for how long the first write has been pending. It is zero for a step, and without any write.
+    pub(super) fn get_age(&self, now: Timestamp) -> Duration {
+        let first = self.writes.front().filter(|it| it.0 != Timestamp(0));
+        first.map_or(Duration::ZERO, |it| now - it.0)
+    }
+
     /// Adds `write`, unless its request is no longer in `pending`.
     pub(crate) fn push_write(&mut self, write: Delegated, pending: &PendingTable) {
         let id = get_request_id(&write);
-        let Some(submitted_at) = pending.get_submission_time(id) else { return };
+        let Some(submitted_at) = pending.inherit_submission_time(id) else { return };
         let time = if pending.is_step(id) { Timestamp(0) } else { submitted_at };
         pending.mark_waiting(id);
         self.push_entry((time, write));
@@ -63,15 +72,20 @@ impl WithheldWrites {
         Some(write)
     }
 
-    /// Moves the writes that `is_selected` selects to `target`. It gets the rank of each by age, and its request.
+    /// Returns whether `is_selected` holds for one of a few writes, which are spread over the queue.
+    pub(super) fn check_sample(&self, is_selected: impl Fn(RequestId) -> bool) -> bool {
+        let sample = self.writes.iter().step_by(self.writes.len() / SAMPLE_COUNT + 1);
+        sample.map(|it| get_request_id(&it.1)).any(is_selected)
+    }
+
+    /// Moves the writes that `is_selected` selects to `target`.
     pub(super) fn move_writes(
         &mut self,
         target: &mut Self,
-        is_selected: impl Fn(usize, RequestId) -> bool,
+        is_selected: impl Fn(RequestId) -> bool,
     ) {
-        self.sort_writes();
-        for (index, entry) in std::mem::take(&mut self.writes).into_iter().enumerate() {
-            let is_moved = is_selected(index, get_request_id(&entry.1));
+        for entry in std::mem::take(&mut self.writes) {
+            let is_moved = is_selected(get_request_id(&entry.1));
             if is_moved { target.push_entry(entry) } else { self.push_entry(entry) }
         }
     }
@@ -84,4 +98,32 @@ impl WithheldWrites {
 
 fn get_request_id(write: &Delegated) -> RequestId {
     write.get_request_id().expect("a withheld write is a request of this worker")
+}
+
+#[cfg(test)]
+mod tests {
+    use farleaf_fabric::Fabric;
+
+    use super::*;
+    use crate::request::{Bytes, Cause, Request, Write};
+
+    #[test]
+    fn a_repeated_write_leaves_at_the_position_of_its_first_attempt() {
+        let fabric = Fabric::new(0);
+        let pending = PendingTable::new(fabric.clone(), Duration::from_secs(5), None);
+        let mut writes = WithheldWrites::default();
+        let mut submit = |key: u8| {
+            fabric.advance_time(fabric.get_time() + Duration::from_millis(1));
+            let request = Request::Write(Write::for_delete(Bytes::from_slice(&[key])));
+            let id = pending.add_request(0, request, fabric.get_time());
+            writes.push_write(Delegated::Request(id), &pending);
+            id
+        };
+        let ids = [1, 2, 3].map(&mut submit);
+        pending.fail(ids[1], Cause::Timeout);
+        pending.fail(submit(2), Cause::Timeout);
+        let [last_id, repeated_id] = [4, 2].map(&mut submit);
+        let order = std::iter::from_fn(|| writes.pop_write(&pending, |_| true)?.get_request_id());
+        assert_eq!(Vec::from_iter(order), [ids[0], repeated_id, ids[2], last_id]);
+    }
 }

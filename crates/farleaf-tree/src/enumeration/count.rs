@@ -5,6 +5,7 @@
 
 use std::mem;
 
+use farleaf_fabric::SeededBug;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
@@ -35,7 +36,8 @@ impl Enumerator {
             let limit = if count == 0 { SHORT_PAGE_ENTRIES } else { LONG_PAGE_ENTRIES };
             let (page, rest) = self.read_page(id, whole, true, limit).await?;
             count += page.len() as u64;
-            let Some(rest) = rest else { break };
+            let is_skipped = self.routes.fabric.has_bug(SeededBug("count-first-page"));
+            let Some(rest) = rest.filter(|_| !is_skipped) else { break };
             if mem::take(&mut needs_estimate) {
                 let (estimate, is_exact) = self.estimate_entries(id, rest.clone()).await?;
                 if is_exact || count + estimate > exact_limit {

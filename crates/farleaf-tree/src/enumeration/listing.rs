@@ -3,6 +3,7 @@
 //! A page ends at the high fence of a leaf, and its cursor is the pointer of that leaf. The fence of a pointer never
 //! changes, so any worker can continue from it. If the node has been reused, the listing starts again.
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::Pointer;
 
 use super::Enumerator;
@@ -28,6 +29,7 @@ impl Enumerator {
             span = match self.read_cursor_fence(id, Pointer::from_word(cursor)).await {
                 Some(fence) if Probe::at(&whole.low).is_after(&fence) => Some(whole),
                 Some(fence) => whole.split_at(fence).map(|(_, above)| above),
+                None if self.routes.fabric.has_bug(SeededBug("end-listing-at-freed-leaf")) => None,
                 None => {
                     self.routes.fabric.count_event("listing_restarted");
                     Some(whole)

@@ -103,7 +103,7 @@ impl<'a> Block<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn get_checksum(&self) -> u64 {
+    pub(crate) fn get_checksum(&self) -> u64 {
         u64::from_le_bytes(self.padded_bytes.as_chunks().0[0])
     }
 
@@ -186,12 +186,6 @@ impl<'a> Block<'a> {
         self.low_offset
             + usize::from(self.descriptor.low_length)
             + usize::from(self.descriptor.high_length)
-    }
-
-    /// Returns the stored entries, followed by any bytes.
-    #[inline(always)]
-    pub(super) fn get_padded_entries(&self) -> &'a [u8] {
-        &self.padded_bytes[self.get_entries_offset()..]
     }
 
     /// Returns where the suffix of the high fence is if `is_high`, and else that of the low fence.

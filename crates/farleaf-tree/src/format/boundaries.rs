@@ -9,6 +9,8 @@ use crate::key::Probe;
 
 /// The room for each fence in a new list. Longer ones grow it.
 const FENCE_BYTES: usize = 16;
+/// No short descriptor has a longer prefix.
+const MAX_PREFIX_BYTES: usize = 32;
 
 #[derive(Clone, Copy)]
 struct Boundary {
@@ -103,6 +105,30 @@ impl Boundaries {
         self.fences.extend_from_slice(&coordinate.to_be_bytes());
         self.fences.truncate(self.fences.len() - zero_count);
         self.push_appended(prefix.len() + 8 - zero_count, index);
+    }
+
+    /// Creates the boundaries whose fences start with `prefix`, which has at most [`MAX_PREFIX_BYTES`]. `list` has the
+    /// coordinate of the rest of each, the length of that, and its index.
+    #[inline]
+    pub(super) fn from_coordinates(
+        prefix: &[u8],
+        list: impl ExactSizeIterator<Item = (u64, usize, usize)>,
+    ) -> Self {
+        let mut padded_prefix = [0; MAX_PREFIX_BYTES];
+        padded_prefix[..prefix.len()].copy_from_slice(prefix);
+        let (mut fences, mut end) =
+            (vec![0; list.len() * (prefix.len() + 8) + MAX_PREFIX_BYTES], 0);
+        let target = &mut fences[..];
+        let store_fence = |(coordinate, length, index): (u64, usize, usize)| {
+            let (start, middle) = (end, end + prefix.len());
+            target[start..start + MAX_PREFIX_BYTES].copy_from_slice(&padded_prefix);
+            target[middle..middle + 8].copy_from_slice(&coordinate.to_be_bytes());
+            end = middle + length;
+            Boundary { start: start as u32, end: end as u32, index: index as u32 }
+        };
+        let boundaries = list.map(store_fence).collect();
+        fences.truncate(end);
+        Self { boundaries, fences }
     }
 
     #[inline(always)]

@@ -117,6 +117,69 @@ pub(super) fn are_entries_short(suffix_length: usize, value_tag: usize) -> bool 
     suffix_length <= SHORT.suffix.get_max() && value_tag & !(SHORT.value.get_max() << 1) == 0
 }
 
+/// A descriptor in the short form, whose fields are decoded when they are used.
+#[derive(Clone, Copy)]
+pub(super) struct ShortDescriptor(u32);
+
+impl ShortDescriptor {
+    /// Returns `None` unless `word` is in the short form and its block is not frozen.
+    #[inline(always)]
+    pub(super) fn new(word: u32) -> Option<Self> {
+        let mask = IS_SHORT.encode(1) | SHORT.flags.encode(FROZEN.into());
+        (u64::from(word) & mask == IS_SHORT.encode(1)).then_some(Self(word))
+    }
+
+    #[inline(always)]
+    fn get_field(self, field: Field) -> usize {
+        (self.0 >> field.shift) as usize & field.get_max()
+    }
+
+    #[inline(always)]
+    pub(super) fn has_flag(self, flag: u8) -> bool {
+        self.get_field(SHORT.flags) & usize::from(flag) != 0
+    }
+
+    #[inline(always)]
+    pub(super) fn get_entry_count(self) -> usize {
+        self.get_field(SHORT.entry_count)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_prefix_length(self) -> usize {
+        self.get_field(SHORT.prefix_length)
+    }
+
+    /// Returns the lengths of the suffixes of the low and the high fence.
+    #[inline(always)]
+    pub(super) fn get_fence_lengths(self) -> [usize; 2] {
+        [self.get_field(SHORT.low_length), self.get_field(SHORT.high_length)]
+    }
+
+    #[inline(always)]
+    pub(super) fn get_suffix_length(self) -> usize {
+        self.get_field(SHORT.suffix)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_value_length(self) -> usize {
+        self.get_field(SHORT.value)
+    }
+
+    /// Returns whether `other` has the same lengths of the prefix, of each suffix and of each value.
+    #[inline(always)]
+    pub(super) fn has_same_lengths(self, other: Self) -> bool {
+        let get_mask = |field: Field| field.encode(field.get_max() as u16) as u32;
+        let mask = get_mask(SHORT.prefix_length) | get_mask(SHORT.suffix) | get_mask(SHORT.value);
+        (self.0 ^ other.0) & mask == 0
+    }
+
+    /// Returns the length of a suffix with its value.
+    #[inline(always)]
+    pub(super) fn get_stride(self) -> usize {
+        self.get_suffix_length() + self.get_value_length()
+    }
+}
+
 /// A decoded descriptor.
 #[derive(Clone, Copy)]
 pub(super) struct Descriptor {
@@ -160,6 +223,29 @@ impl Descriptor {
                     | LONG_LENGTH.encode(self.length)
             }
         }
+    }
+
+    /// Returns the short form with these fields as [`Descriptor::encode`] does, if it holds them.
+    #[inline(always)]
+    pub(super) fn encode_short(
+        (flags, entry_count, prefix_length): (u8, usize, usize),
+        [low_length, high_length]: [usize; 2],
+        [suffix_length, value_length]: [usize; 2],
+    ) -> Option<u64> {
+        let fields = [
+            (SHORT.flags, flags.into()),
+            (SHORT.entry_count, entry_count),
+            (SHORT.prefix_length, prefix_length),
+            (SHORT.low_length, low_length),
+            (SHORT.high_length, high_length),
+            (SHORT.suffix, suffix_length),
+            (SHORT.value, value_length),
+        ];
+        let (mut word, mut excess) = (IS_SHORT.encode(1), 0);
+        for (field, value) in fields {
+            (word, excess) = (word | (value as u64) << field.shift, excess | value >> field.width);
+        }
+        (excess == 0).then_some(word)
     }
 
     /// Returns whether the short form holds the flags, the entry count and the lengths of the fences.

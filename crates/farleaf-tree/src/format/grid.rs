@@ -1,6 +1,8 @@
 //! Cells of equal key span. A reader interpolates between the fences of a node to find the cell of
 //! its key, and reads the slot with that number.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use super::boundaries::Boundaries;
@@ -18,6 +20,72 @@ const QUANTILE_SLACK_DIVISOR: usize = 4;
 /// An index into the entries for each boundary of the cells, the outer two included.
 pub(super) type Indexes = SmallVec<[usize; MAX_SLOT_COUNT + 2]>;
 
+/// The cells of a range, as coordinates after the prefix that its fences share.
+pub(super) struct Grid {
+    pub(super) skip_count: usize,
+    cell_count: usize,
+    /// No rounded fence is further than a multiple of the width above this coordinate.
+    max_origin: u64,
+    /// The high word of a product with this number is at most the quotient by the width of a cell.
+    reciprocal: u64,
+    /// The low fence of each cell. That of the first is 0, and any after the last is `u64::MAX`.
+    lows: [u64; MAX_SLOT_COUNT + 1],
+}
+
+impl Grid {
+    /// Divides `[low, high)`. Returns `None` if the range is too narrow.
+    #[inline]
+    pub(super) fn new(low: &[u8], high: &[u8], cell_count: usize) -> Option<Self> {
+        let skip_count = count_common_bytes(low, high);
+        let origin = get_coordinate(low, skip_count);
+        let end = if high.is_empty() { u64::MAX } else { get_coordinate(high, skip_count) };
+        let width = (end - origin) / cell_count as u64;
+        let dropped_bytes = ((width / FENCE_RESOLUTION).checked_ilog2()? as usize / 8)
+            .max((skip_count + 8).saturating_sub(MAX_KEY_BYTES));
+        let unit = 1_u64.checked_shl(8 * dropped_bytes as u32).filter(|&unit| unit <= width)?;
+        let mut lows = [u64::MAX; MAX_SLOT_COUNT + 1];
+        for (cell, low) in lows[..cell_count].iter_mut().enumerate().skip(1) {
+            *low = (origin + width * cell as u64 + unit / 2) & !(unit - 1);
+        }
+        lows[0] = 0;
+        Some(Self {
+            skip_count,
+            cell_count,
+            max_origin: origin + unit / 2,
+            reciprocal: u64::MAX / width,
+            lows,
+        })
+    }
+
+    #[inline(always)]
+    pub(super) fn get_low(&self, cell: usize) -> u64 {
+        self.lows[cell]
+    }
+
+    /// Returns for each cell where its `entries` end, of those at `indexes`, which the range covers.
+    #[inline]
+    pub(super) fn find_cell_ends(
+        &self,
+        entries: &Entries,
+        indexes: Range<usize>,
+    ) -> [usize; MAX_SLOT_COUNT] {
+        let (mut ends, last_cell) = ([indexes.start; MAX_SLOT_COUNT], self.cell_count - 1);
+        // Each entry finds its cell by itself, since a walk along the boundaries would mispredict each.
+        for (end, (key, _)) in (indexes.start + 1..).zip(entries.iter_range(indexes)) {
+            let coordinate = get_coordinate(key, self.skip_count);
+            let distance = coordinate.saturating_sub(self.max_origin);
+            let product = u128::from(distance) * u128::from(self.reciprocal);
+            let mut cell = last_cell.min((product >> 64) as usize);
+            while cell < last_cell && coordinate >= self.lows[cell + 1] {
+                cell += 1;
+            }
+            ends[cell] = end;
+        }
+        (1..self.cell_count).for_each(|cell| ends[cell] = ends[cell].max(ends[cell - 1]));
+        ends
+    }
+}
+
 impl Boundaries {
     /// Divides `[low, high)`, which holds `entries`. Returns `None` if the range is too narrow.
     pub(super) fn for_grid(
@@ -26,35 +94,12 @@ impl Boundaries {
         entries: &Entries,
         cell_count: usize,
     ) -> Option<Self> {
-        let skip_count = count_common_bytes(low, high);
-        let origin = get_coordinate(low, skip_count);
-        let end = if high.is_empty() { u64::MAX } else { get_coordinate(high, skip_count) };
-        let width = (end - origin) / cell_count as u64;
-        let dropped_bytes = ((width / FENCE_RESOLUTION).checked_ilog2()? as usize / 8)
-            .max((skip_count + 8).saturating_sub(MAX_KEY_BYTES));
-        let unit = 1_u64.checked_shl(8 * dropped_bytes as u32).filter(|&unit| unit <= width)?;
+        let grid = Grid::new(low, high, cell_count)?;
+        let ends = grid.find_cell_ends(entries, 0..entries.len());
         let mut boundaries = Self::for_blocks(cell_count);
-        // The entries are counted by cell, since a walk along the boundaries would mispredict each.
-        let mut counts = [0_u16; MAX_SLOT_COUNT + 1];
-        let mut lows = [u64::MAX; MAX_SLOT_COUNT + 1];
-        for (cell, low) in lows[..cell_count].iter_mut().enumerate().skip(1) {
-            *low = (origin + width * cell as u64 + unit / 2) & !(unit - 1);
-        }
-        lows[0] = 0;
-        let (mut cell, last_cell) = (0, cell_count - 1);
-        for (key, _) in entries.iter() {
-            let coordinate = get_coordinate(key, skip_count);
-            cell += usize::from((cell < last_cell) & (coordinate >= lows[cell + 1]));
-            while cell < last_cell && coordinate >= lows[cell + 1] {
-                cell += 1;
-            }
-            counts[cell] += 1;
-        }
         boundaries.push(low, 0);
-        let mut index = 0;
         for cell in 1..cell_count {
-            index += usize::from(counts[cell - 1]);
-            boundaries.push_coordinate(&low[..skip_count], lows[cell], index);
+            boundaries.push_coordinate(&low[..grid.skip_count], grid.lows[cell], ends[cell - 1]);
         }
         boundaries.push(high, entries.len());
         Some(boundaries)

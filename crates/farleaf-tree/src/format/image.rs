@@ -49,7 +49,18 @@ impl UnsealedImage {
             append_leading(&mut bytes, &[0; NODE_BYTES], gap_length);
             plan.append_unsealed(&mut bytes);
         }
+        Self::from_blocks(bytes, layout)
+    }
+
+    /// Creates the image whose `bytes` have the blocks of `layout`.
+    pub(super) fn from_blocks(bytes: Vec<u8>, layout: Layout) -> Self {
         Self(Image { bytes, has_retired_block: false, layout, forecast: None })
+    }
+
+    /// Starts loading what [`UnsealedImage::seal`] reads into the processor's cache.
+    #[inline]
+    pub(crate) fn prefetch_bytes(&self) {
+        prefetch(&self.0.bytes[..]);
     }
 
     /// Completes the image for the node `pointer`. It does not use the entries of `node`.

@@ -1,5 +1,7 @@
 //! Changing one block of a locked leaf, and if need be its neighbors, without the rest of it.
 
+use std::ops::Range;
+
 use farleaf_pool::Patch;
 use farleaf_pool::layout::NODE_BYTES;
 
@@ -37,6 +39,12 @@ impl PartDifference {
         self.difference.list_part_patches(&self.bytes, self.offset)
     }
 
+    /// Returns the bytes of the leaf that the new blocks take.
+    #[inline]
+    pub(crate) fn get_byte_range(&self) -> Range<usize> {
+        self.offset..self.offset + self.bytes.len()
+    }
+
     /// Returns the share of its slot in `view` that the entries of the first new block take. It is 0 only if
     /// there are none.
     pub(crate) fn measure_block_fill(&self, view: &View<'_>) -> f32 {
@@ -70,6 +78,11 @@ impl<'a> LockedBlock<'a> {
     #[inline]
     pub(crate) fn find_value(&self) -> Option<StoredValue<'a>> {
         self.block.find_value(self.key)
+    }
+
+    /// Returns the unused bytes of its slot.
+    pub(crate) fn count_free_bytes(&self) -> usize {
+        self.header.geometry.get_stride().saturating_sub(self.block.len())
     }
 
     /// Returns the writes that give the key `value`, or remove it. Returns `None` if that needs more than the view.

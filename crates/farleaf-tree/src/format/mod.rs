@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `node` | A node in decoded form |
-//! | `geometry`, `header`, `block`, `descriptor`, `search` | The stored parts of a node, each valid by itself |
+//! | `geometry`, `header`, `block`, `short_block`, `descriptor`, `search` | The stored parts of a node, each valid by itself |
 //! | `view`, `block_chain` | The valid parts among the bytes that a read has returned, and the inner loop of a scan over them |
 //! | `layout`, `boundaries`, `packing`, `grid` | Which entries go into which block |
 //! | `directory` | The slot of a key in a node whose blocks are not on a grid |
@@ -11,6 +11,7 @@
 //! | `fill` | Whether a node has so few entries that it should be merged |
 //! | `image`, `difference`, `leaf_part`, `splice` | The bytes of a whole node, and the writes that change them |
 //! | `split`, `dense_split` | Where to cut a node that has overflowed |
+//! | `uniform_leaf` | The fast encoding of the leaves that a steady run splits off |
 //! | `run_meter`, `leaf_counts`, `forecast` | The density of a run, and where its next leaves will be |
 //! | `overflow` | Values that are too large for a leaf |
 //! | `envelope` | The values of the keys of a running atomic batch |
@@ -41,11 +42,13 @@ mod packing;
 pub(crate) mod run_meter;
 mod search;
 mod shift;
+pub(crate) mod short_block;
 mod sizing;
 pub(crate) mod spacing;
 mod splice;
 pub(crate) mod split;
 #[cfg(test)]
 pub(crate) mod tests;
+mod uniform_leaf;
 pub(crate) mod varint;
 pub(crate) mod view;

@@ -128,10 +128,8 @@ impl<'a> Block<'a> {
             && let stride = suffix_length + tag / 2
             && stride * indexes.end <= stored.rest.len()
         {
-            let (padded_source, count) =
-                (&self.get_padded_entries()[stride * indexes.start..], indexes.len());
-            let uniform =
-                UniformEntries { padded_prefix, prefix_length, padded_source, stride, count };
+            let (source, count) = (&stored.rest[stride * indexes.start..], indexes.len());
+            let uniform = UniformEntries { padded_prefix, prefix_length, source, stride, count };
             entries.append_uniform(uniform, is_reverse);
             entries.list_appended(count, prefix_length + suffix_length, tag / 2);
             return false;

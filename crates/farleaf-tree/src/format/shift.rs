@@ -12,7 +12,7 @@ use super::block::{BlockPlan, BlockPosition};
 use super::boundaries::Boundaries;
 use super::difference::Difference;
 use super::edit::{BlockEdits, EditBuffers};
-use super::geometry::SlotGeometry;
+use super::geometry::{MAX_SLOT_COUNT, SlotGeometry};
 use super::node::Node;
 use super::packing::Packer;
 use super::view::View;
@@ -80,8 +80,9 @@ impl Shift<'_> {
     pub(super) fn balance_blocks(&self, part: &mut Node) -> Option<Window> {
         let (first, last) = (self.blocks.first()?, self.blocks.last()?);
         let edited = first.index..last.index + 1;
-        let start = self.find_room(first.index, -1).unwrap_or(edited.start);
-        let end = self.find_room(last.index, 1).map_or(edited.end, |slot| slot + 1);
+        let max_distance = self.choose_max_distance(last)?;
+        let start = self.find_room(first.index, -1, max_distance).unwrap_or(edited.start);
+        let end = self.find_room(last.index, 1, max_distance).map_or(edited.end, |slot| slot + 1);
         let [below_count, above_count] = [edited.start - start, end - edited.end];
         let is_single = self.blocks.len() == 1 && first.edits.len() == 1;
         let nearest = match below_count < above_count {
@@ -98,11 +99,22 @@ impl Shift<'_> {
         })
     }
 
+    /// Returns through how many blocks the entries may pass for which the block of `edits` has no room.
+    fn choose_max_distance(&self, edits: &BlockEdits<'_>) -> Option<usize> {
+        let (key, (_, block)) = (edits.edits.last()?.key, self.view.parse_block(edits.index)?);
+        Some(match self.is_irregular {
+            false => MAX_DISTANCE,
+            // A run ends in this block and will fill it again, whereas a new layout would spread the room evenly.
+            true if is_near_low(key, [&block.get_low(key), &block.get_high(key)]) => MAX_SLOT_COUNT,
+            true => MAX_IRREGULAR_DISTANCE,
+        })
+    }
+
     /// Returns the first slot after `slot` in the direction of `step` that probably has room for an entry of that one.
-    fn find_room(&self, mut slot: usize, step: isize) -> Option<usize> {
+    fn find_room(&self, mut slot: usize, step: isize, max_distance: usize) -> Option<usize> {
         let (_, mut block) = self.view.parse_block(slot)?;
         let entry_bytes = block.estimate_entry_bytes() - block.get_prefix_length();
-        for _ in 0..if self.is_irregular { MAX_IRREGULAR_DISTANCE } else { MAX_DISTANCE } {
+        for _ in 0..max_distance {
             (!block.is_at_edge(step < 0)).then_some(())?;
             slot = slot.checked_add_signed(step)?;
             (_, block) = self.view.parse_block(slot)?;

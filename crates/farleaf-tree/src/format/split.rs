@@ -13,8 +13,9 @@ use super::node::Node;
 use super::packing::Packer;
 use super::sizing::{choose_geometry, estimate_capacity, revise_geometry};
 use super::spacing::Spacing;
+use super::uniform_leaf::encode_uniform_leaf;
 use crate::entries::Entries;
-use crate::key::{count_common_bytes, interpolate};
+use crate::key::{copy_bytes, count_common_bytes, interpolate};
 use crate::request::Bytes;
 
 /// A gap this many times wider than the entries next to it ends a run.
@@ -133,22 +134,36 @@ pub(crate) fn split_at_fences(
     geometry: SlotGeometry,
     max_entries: Option<usize>,
 ) -> Parts {
-    let (mut lower, mut start, mut low) = (Vec::with_capacity(fences.len()), 0, &leaf.low);
-    let mut plan_part = |high| {
-        let end = leaf.entries.count_below_fence(Bytes::as_slice(high));
-        let mut part = leaf.copy_part(start..end, low, high);
+    let plan_part = |indexes, low: &Bytes, high: &Bytes| {
+        let mut part = leaf.copy_part(indexes, low, high);
         (part.geometry, part.prefers_reversed) =
             (Some(geometry), leaf.prefers_reversed && *high == leaf.high);
-        (start, low) = (end, high);
         match Layout::plan(&part, max_entries) {
             Some(layout) => vec![(part, layout)],
             None => split_node(&part, &SplitHint::default(), max_entries),
         }
     };
-    fences.iter().for_each(|high| lower.extend(plan_part(high).into_iter().map(LowerPart::encode)));
-    let mut parts = Parts::encode(plan_part(&leaf.high));
-    parts.lower.splice(..0, lower);
-    parts
+    let (mut lower, mut start, mut low) = (Vec::with_capacity(fences.len()), 0, &leaf.low);
+    for high in fences {
+        let indexes = start..leaf.entries.find_fence_after(start, high);
+        let source = Some((&leaf.entries, indexes.clone()))
+            .filter(|_| max_entries.is_none_or(|max| indexes.len() <= max));
+        start = indexes.end;
+        match source.and_then(|source| encode_uniform_leaf(source, [low, high], geometry)) {
+            Some(image) => {
+                let (low, high, geometry) = (copy_bytes(low), copy_bytes(high), Some(geometry));
+                lower.push(LowerPart {
+                    node: Node { low, high, geometry, ..Node::default() },
+                    image,
+                })
+            }
+            None => lower.extend(plan_part(indexes, low, high).into_iter().map(LowerPart::encode)),
+        }
+        low = high;
+    }
+    let mut parts = Parts::encode(plan_part(start..leaf.entries.len(), low, &leaf.high));
+    lower.append(&mut parts.lower);
+    Parts { lower, ..parts }
 }
 
 fn append_parts(

@@ -7,6 +7,8 @@ use farleaf_fabric::Notify;
 /// A further commit of a node starts while it has fewer unpublished ones than this. Each costs frames, and a
 /// failure leaves the outcome of its writes unknown.
 const MAX_UNPUBLISHED_COUNT: u16 = 2;
+/// The same after a commit of the largest size. A longer round trip then needs more of those at the same rate.
+const MAX_FULL_COUNT: u16 = 8;
 
 /// A write that the commits of one node post in the order of their encoding.
 #[derive(Clone, Copy)]
@@ -47,9 +49,10 @@ impl CommitOrder {
         self.step_posted.wait_until(|| self.count_unpublished() == 0).await;
     }
 
-    /// Waits until a further commit may start.
-    pub(crate) async fn wait_for_room(&self) {
-        self.step_posted.wait_until(|| self.count_unpublished() < MAX_UNPUBLISHED_COUNT).await;
+    /// Waits until a further commit may start. `is_full` is whether the size of the last one has cut its queue.
+    pub(crate) async fn wait_for_room(&self, is_full: bool) {
+        let max_count = if is_full { MAX_FULL_COUNT } else { MAX_UNPUBLISHED_COUNT };
+        self.step_posted.wait_until(|| self.count_unpublished() < max_count).await;
     }
 
     /// Records that the next commit has posted `step`.

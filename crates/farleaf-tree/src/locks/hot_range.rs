@@ -6,12 +6,14 @@ use std::rc::Rc;
 use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::layout::Pointer;
 
+use super::backlog_merge::BacklogMerge;
 use super::guard::Outline;
 use super::sender_lag::SenderLag;
 use super::{Guard, LockedNode, NodeLockState};
 use crate::entries::Edit;
 use crate::format::run_meter::RunMeter;
 use crate::key::{OPEN_RANGE_POSITION, Probe, copy_bytes, interpolate};
+use crate::operation::Operation;
 use crate::request::Bytes;
 
 /// A contended leaf, and the leaves that were split off it.
@@ -27,6 +29,8 @@ pub(crate) struct HotRange {
     pub(crate) successor: Cell<Option<LeaseId>>,
     pub(crate) meter: RefCell<RunMeter>,
     pub(crate) lag: RefCell<SenderLag>,
+    /// It exists while senders have a backlog, if the run is fast enough to pass one.
+    pub(crate) merge: RefCell<Option<Box<BacklogMerge>>>,
     /// The entries of a leaf in the forecast of the tail, if that has one.
     pub(crate) forecast_entry_count: Cell<Option<usize>>,
     /// The fence of the last planned leaf that the next split of the tail should reach.
@@ -42,6 +46,7 @@ impl HotRange {
             successor: Cell::default(),
             meter: RefCell::default(),
             lag: RefCell::default(),
+            merge: RefCell::default(),
             forecast_entry_count: Cell::default(),
             split_limit: RefCell::default(),
         })
@@ -49,6 +54,16 @@ impl HotRange {
 
     pub(crate) fn forget_plan(&self) {
         (_, _) = (self.forecast_entry_count.take(), self.split_limit.take());
+    }
+
+    /// Tells the merge of the range of `state`, if it has one, that `operations` have been queued for that leaf.
+    #[inline]
+    pub(crate) fn record_arrivals(state: &NodeLockState, operations: &[Operation], now: Timestamp) {
+        if let Some(range) = &*state.hot_range.borrow()
+            && let Some(merge) = &mut *range.merge.borrow_mut()
+        {
+            merge.record_writes(operations, now);
+        }
     }
 
     /// Returns how many of the ascending `items` one commit of the leaf of `state` may take. A writer that is far ahead of

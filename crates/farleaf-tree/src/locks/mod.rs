@@ -7,6 +7,8 @@
 //! is locked, and that an allocation table may be locked last. Locks of leaves need a permit, so they
 //! cannot fill the lock lists, and no task waits for a permit while it has the latch of an inner node.
 
+mod backlog_merge;
+mod brief_latch;
 mod commit_order;
 mod guard;
 mod hot_range;
@@ -19,14 +21,15 @@ mod wait;
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
-use farleaf_fabric::{LeaseId, Notify, Permit, ReplyData, Timestamp};
+use farleaf_fabric::{LeaseId, Notify, Permit, ReplyData, Timestamp, prefetch};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Inbox, LockAttempt, wait_for_reply};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+pub(crate) use self::backlog_merge::{BacklogMerge, MergeLimits, OUTLIER_DIVISOR};
+pub(crate) use self::brief_latch::BriefLatch;
 pub(crate) use self::commit_order::CommitStep;
 pub(crate) use self::guard::{Guard, LocalLatch, Pin};
 pub(crate) use self::hot_range::HotRange;
@@ -74,6 +77,8 @@ pub(crate) struct LockTable {
     pub(crate) order: Rc<WriteOrder>,
     pub(crate) compactions: CompactionQueue,
     states: RefCell<FxHashMap<Pointer, Rc<NodeLockState>>>,
+    /// The nodes that have a [`BriefLatch`] and no state.
+    brief_latches: RefCell<FxHashSet<Pointer>>,
     /// The locked leaves, by high fence.
     leaves: RefCell<RangeMap<Rc<NodeLockState>>>,
     leaf_count: Cell<usize>,
@@ -103,6 +108,7 @@ impl LockTable {
             order: Rc::default(),
             compactions: CompactionQueue::default(),
             states: RefCell::default(),
+            brief_latches: RefCell::default(),
             leaves: RefCell::default(),
             leaf_count: Cell::default(),
             expiries: RefCell::default(),
@@ -117,12 +123,19 @@ impl LockTable {
     /// Returns the state of `pointer`. The caller must lock or reserve it before it waits.
     pub(crate) fn get_state(&self, pointer: Pointer) -> Rc<NodeLockState> {
         let mut states = self.states.borrow_mut();
-        states.entry(pointer).or_insert_with(|| Rc::new(NodeLockState::new(pointer))).clone()
+        let create_state = || {
+            let state = Rc::new(NodeLockState::new(pointer));
+            state.next_ticket.set(self.brief_latches.borrow_mut().remove(&pointer).into());
+            state
+        };
+        states.entry(pointer).or_insert_with(create_state).clone()
     }
 
     /// Returns the state of `pointer`, if it is locked, reserved or latched.
     pub(crate) fn find_state(&self, pointer: Pointer) -> Option<Rc<NodeLockState>> {
-        self.states.borrow().get(&pointer).cloned()
+        let state = self.states.borrow().get(&pointer).cloned();
+        let is_latched = || self.brief_latches.borrow().contains(&pointer);
+        state.or_else(|| is_latched().then(|| self.get_state(pointer)))
     }
 
     /// Returns the states of the locked leaves.
@@ -190,16 +203,6 @@ impl LockTable {
         })
     }
 
-    /// Returns the latch of a node that this worker neither has locked nor waits for.
-    #[inline]
-    pub(crate) fn try_latch(self: &Rc<Self>, pointer: Pointer) -> Option<LocalLatch> {
-        let mut states = self.states.borrow_mut();
-        let Entry::Vacant(entry) = states.entry(pointer) else { return None };
-        let state = entry.insert(Rc::new(NodeLockState::new(pointer))).clone();
-        state.next_ticket.set(1);
-        Some(LocalLatch { table: self.clone(), state, locked: None, permit: None })
-    }
-
     /// Returns the guard of a held leaf that no task uses or waits for. Its entries may not be decoded, and unlike
     /// any other guard it may have unpublished commits.
     #[inline]
@@ -208,7 +211,7 @@ impl LockTable {
             && (state.commits.count_unpublished() == 0 || !state.is_release_requested.get());
         let locked = (is_free && state.is_held_leaf()).then(|| state.parked.take())??;
         state.next_ticket.update(|ticket| ticket.wrapping_add(1));
-        farleaf_fabric::prefetch(&*locked);
+        prefetch(&*locked);
         let (table, state) = (self.clone(), state.clone());
         Some(Guard(LocalLatch { table, state, locked: Some(locked), permit: None }))
     }
@@ -314,7 +317,7 @@ impl LockTable {
 
     /// Returns the state of `pointer` if a task uses it without a queue of operations, as a block write does.
     pub(crate) fn find_unqueued_state(&self, pointer: Pointer) -> Option<Rc<NodeLockState>> {
-        let state = self.states.borrow().get(&pointer).cloned();
+        let state = self.find_state(pointer);
         state.filter(|it| it.next_ticket.get() != it.serving_ticket.get() && !it.is_reserved.get())
     }
 }

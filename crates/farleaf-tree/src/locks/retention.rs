@@ -203,7 +203,7 @@ impl LockTable {
     pub(crate) fn release_unused_nodes(&self) -> bool {
         let states: Vec<_> = self.states.borrow().values().cloned().collect();
         states.iter().for_each(|state| self.release_if_unused(state));
-        self.states.borrow().is_empty()
+        self.states.borrow().is_empty() && self.brief_latches.borrow().is_empty()
     }
 
     pub(super) async fn release_idle_nodes(self: Rc<Self>) {

@@ -46,6 +46,10 @@ impl SenderLag {
         !self.senders.is_empty()
     }
 
+    pub(super) fn find_sender(&self, slot: u32) -> Option<Writer> {
+        *self.senders.get(slot as usize)?
+    }
+
     /// Returns the other workers that have written recently, each after its slot.
     pub(crate) fn list_senders(&self, now: Timestamp) -> impl Iterator<Item = (u32, Writer)> {
         let senders = (0..).zip(&self.senders).filter_map(|(slot, it)| Some((slot, (*it)?)));

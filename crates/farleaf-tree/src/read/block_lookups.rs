@@ -18,6 +18,7 @@ use super::scheduler::Scheduler;
 use crate::cache::CachedChild;
 use crate::format::block::Block;
 use crate::format::node::Child;
+use crate::format::short_block::ShortBlock;
 use crate::in_place::push_created;
 use crate::key::{Probe, copy_bytes};
 use crate::pending::{DetachedLookup, RequestId};
@@ -250,8 +251,28 @@ impl BlockLookups {
         let get_bytes = |start: usize| bytes.get(start..start + length).unwrap_or_default();
         prefetch(get_bytes(start + PREFETCH_DISTANCE_BYTES));
         prefetch_ahead(posted);
-        let view =
-            posted.window.create_view(self.locator.session.get_checksum_key(), get_bytes(start));
+        match self.find_short_value(posted, get_bytes(start)) {
+            Some(value) => self.locator.worker.pending.complete_lookup(&posted.lookup, Some(value)),
+            None => self.answer_from_window(posted, read, get_bytes(start)),
+        }
+    }
+
+    /// Returns the value of a lookup if its slot has a valid [`ShortBlock`] with it. `bytes` are those of its window.
+    #[inline(always)]
+    fn find_short_value<'a>(&self, posted: &PostedLookup, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let (window, key) = (&posted.window, &posted.lookup.key[..]);
+        let offset = window.child.geometry?.get_offset(posted.slot.into());
+        let block = ShortBlock::parse(bytes.get(offset.wrapping_sub(window.get_bytes().0)..)?)?;
+        let checksum_key = self.locator.session.get_checksum_key();
+        block
+            .find_value(key)
+            .filter(|_| block.is_valid(checksum_key, window.child.pointer, offset, key))
+    }
+
+    /// As [`BlockLookups::answer_lookup`] with any block in `bytes`, which are those of its window or empty.
+    #[inline(never)]
+    fn answer_from_window(&self, posted: &mut PostedLookup, read: &PendingRead, bytes: &[u8]) {
+        let view = posted.window.create_view(self.locator.session.get_checksum_key(), bytes);
         let (slot, key) = (usize::from(posted.slot), &posted.lookup.key[..]);
         let value = view.get_block(slot, key).and_then(|block| self.find_inline(&block, key));
         match value.or_else(|| self.find_inline(&view.find_block(Probe::at(key))?.1, key)) {

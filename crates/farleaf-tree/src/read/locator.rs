@@ -11,7 +11,8 @@ use super::lookup_margin::LookupMargins;
 use super::operation::{LeafRead, Role};
 use super::quiet_tails::{QuietPosition, QuietTails};
 use super::scan_estimate::ScanEstimate;
-use super::tails::{TailEstimate, TailLocation, Tails};
+use super::tail_estimate::TailEstimate;
+use super::tails::{TailLocation, Tails};
 use crate::cache::CachedChild;
 use crate::context::{Context, deref_to_context};
 use crate::format::forecast::Forecast;
@@ -141,6 +142,15 @@ impl Locator {
     #[inline]
     pub(super) fn prefetch_forecast(&self, leaf: CachedChild<'_>) {
         self.tails.borrow().prefetch_tail(leaf.get_child().pointer);
+    }
+
+    /// Starts loading the bytes of `read`, and the forecast that they update, into the processor's cache.
+    #[inline]
+    pub(super) fn prefetch_read(&self, read: &LeafRead) {
+        if read.role == Role::Tail {
+            self.tails.borrow().prefetch_tail(read.get_child().pointer);
+        }
+        read.main.read.prefetch_data();
     }
 
     #[inline]

@@ -11,7 +11,7 @@
 //! | `correction` | The next read after a miss |
 //! | `plan` | Which slots of which leaves to read |
 //! | `locator` | Which leaf probably holds a key. It owns the estimates below. |
-//! | `tails`, `tail_clock` | The newest keys of a run, from the forecast of its tail |
+//! | `tails`, `tail_clock`, `tail_estimate` | The newest keys of a run, from the forecast of its tail |
 //! | `quiet_tails` | The same for a slow run, from the last read of its tail |
 //! | `lookup_margin`, `scan_estimate` | How many slots a lookup and a page need |
 //! | `operation` | The state of an operation |
@@ -34,6 +34,7 @@ mod scan;
 mod scan_estimate;
 mod scheduler;
 mod tail_clock;
+mod tail_estimate;
 mod tails;
 
 use std::cell::{Cell, RefCell};

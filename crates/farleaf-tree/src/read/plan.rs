@@ -7,12 +7,12 @@ use farleaf_pool::layout::Pointer;
 use super::locator::{Location, Locator};
 use super::operation::{Job, LeafRead, LeafReads, ReadOperation, Role, Step};
 use super::quiet_tails::{MAX_QUIET_SLOTS, QuietPosition};
-use super::tails::TailEstimate;
+use super::tail_estimate::TailEstimate;
 use crate::format::geometry::{FORECAST_BYTES, FORECAST_OFFSET, SlotGeometry};
 use crate::format::node::{Child, Route};
 use crate::key::{Probe, copy_bytes};
 use crate::request::Bytes;
-use crate::routes::window::Window;
+use crate::routes::window::{Window, WindowRead};
 
 /// Bound on the parallel reads of one scan, so that it delays other operations by little.
 pub(super) const MAX_PARALLEL_READS: usize = 64;
@@ -86,7 +86,9 @@ impl<'a> ReadPlan<'a> {
     /// Posts a read of `window`, in which the probe is expected at `slot`.
     #[inline]
     pub(super) fn post_window(&mut self, window: Window, role: Role, slot: usize) {
-        self.reads.push(LeafRead::new(window.post_read(&self.locator.session)));
+        let (node, is_hot) = (window.child.pointer.node, role == Role::Tail && window.has_header());
+        let read = self.locator.session.read_hot(node, window.get_bytes(), is_hot);
+        self.reads.push(LeafRead::new(WindowRead { window, read }));
         let read = self.reads.last_mut().expect("a read was pushed");
         (read.role, read.slot) = (role, slot as u8);
         if role == Role::Tail || window.is_whole_node() {
@@ -247,12 +249,19 @@ impl<'a> ReadPlan<'a> {
     fn post_forecast(&mut self, tail: Pointer, estimate: &TailEstimate) -> Option<Bytes> {
         let TailEstimate { geometry, needs_forecast, .. } = *estimate;
         let (child, is_lookup) = (Child::new(tail, Some(geometry)), self.demand.is_lookup());
-        let leaf = estimate.leaf.as_ref().filter(|_| match is_lookup || self.miss_count > 0 {
-            true => estimate.may_be_linked,
-            false => estimate.is_likely_linked,
+        // A wrong guess would waste a whole page, so the header decides.
+        if estimate.is_doubtful && !is_lookup && self.miss_count == 0 && self.reads.is_empty() {
+            self.post_tail(child, (0, None), 0, needs_forecast);
+            return None;
+        }
+        let leaf = estimate.leaf.as_ref().filter(|_| match self.miss_count {
+            0 if !is_lookup => estimate.is_likely_linked,
+            1 if !is_lookup && estimate.is_reversed => false,
+            _ => estimate.may_be_linked,
         });
         let window = estimate.choose_window(&self.demand, self.missing_count, self.miss_count);
         let reads_tail = leaf.is_none()
+            || estimate.is_reversed && self.miss_count > 0
             || estimate.may_be_in_tail
                 && (self.miss_count > u32::from(estimate.is_likely_linked) || is_lookup);
         let slots =

@@ -3,7 +3,7 @@
 use farleaf_fabric::Timestamp;
 
 use super::correction::{Progress, get_link_role};
-use super::empty_run::{EmptyRun, RESTARTS_PER_TIMEOUT};
+use super::empty_run::{EmptyRun, get_restart_interval};
 use super::locator::{Location, Locator};
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step, is_current};
 use super::page::Page;
@@ -14,7 +14,6 @@ use crate::format::block::Block;
 use crate::format::geometry::SlotGeometry;
 use crate::format::node::{Child, Route};
 use crate::format::view::View;
-use crate::options::EngineOptions;
 use crate::pending::RequestId;
 use crate::request::Response;
 use crate::routes::window::Window;
@@ -103,16 +102,14 @@ impl Scan {
         progress.record_hit();
         let page = &mut self.page;
         if !page.is_finished() {
-            let EngineOptions { timeout, outcome_timeout, .. } = locator.worker.options;
             let elapsed = locator.fabric.get_time() - self.started_at;
-            if page.entries.is_empty() && elapsed >= timeout / RESTARTS_PER_TIMEOUT {
-                // A server must reply in time.
-                if outcome_timeout.is_none_or(|it| elapsed <= it) {
-                    let empty_run = self.empty_run.get_or_insert_default();
-                    empty_run.record_progress(&locator.routes, self.id, page, self.started_at);
+            if page.entries.is_empty() && elapsed >= get_restart_interval(locator) {
+                let empty_run = self.empty_run.get_or_insert_default();
+                empty_run.record_progress(&locator.routes, self.id, page, self.started_at);
+                if page.entries.is_empty() {
+                    return (!locator.worker.pending.is_pending(self.id)).then_some(Step::Finish);
                 }
-                return (!locator.worker.pending.is_pending(self.id)).then_some(Step::Finish);
-            } else if elapsed < timeout / PAGES_PER_TIMEOUT {
+            } else if elapsed < locator.worker.options.timeout / PAGES_PER_TIMEOUT {
                 return None;
             }
         }

@@ -236,7 +236,7 @@ impl Scheduler {
         let operation = queue.pop_front().expect("the first operation has advanced");
         queue.get(2).inspect(|later| prefetch(&***later));
         if let Some(next) = queue.get(1) {
-            next.reads.last().inspect(|it| it.main.read.prefetch_data());
+            next.reads.last().inspect(|read| self.locator.prefetch_read(read));
             self.locator.worker.pending.prefetch_requests(next.job.get_request_id().as_slice());
         }
         drop(member_queue);

@@ -5,19 +5,17 @@
 //! leaves exist. A clock predicts the rest: whether a key will have left the tail when a read arrives.
 
 use std::cmp::Ordering;
-use std::ops::Range;
 use std::time::Duration;
 
 use farleaf_fabric::{SeededBug, Timestamp, prefetch};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
-use super::plan::{Demand, RETRY_MARGIN};
 use super::tail_clock::TailClock;
+use super::tail_estimate::{LastView, TailEstimate};
 use crate::cache::Cache;
 use crate::context::Context;
 use crate::format::forecast::Forecast;
-use crate::format::geometry::SlotGeometry;
 use crate::format::header::Header;
 use crate::format::node::{Child, Route};
 use crate::format::view::View;
@@ -29,6 +27,8 @@ const MAX_TAIL_COUNT: usize = 1 << 15;
 const MAX_FORECAST_AGE: Duration = Duration::from_secs(1);
 /// With a margin above this many leaves the speed has probably changed, so it is read 8 times as often.
 const MAX_STEADY_MARGIN: f64 = 0.5;
+/// The leaves of this time do not count, since one commit may add them at once.
+const MAX_COMMIT_SECONDS: f64 = 0.04;
 /// It is also read when the tail is in one of this many last extents, but not more often than this.
 const MIN_FUTURE_EXTENTS: usize = 2;
 const MIN_FORECAST_AGE: Duration = Duration::from_millis(10);
@@ -37,14 +37,10 @@ const MIN_SLOT_MARGIN: f64 = 0.4;
 /// Keys at random distances have emptier leaves, and this much more error per empty share.
 const SLOT_MARGIN_PER_SLACK: f64 = 5.0;
 
-/// A read that ends too high still has its newest entries, so that side gets less of a margin.
-const LOWER_MARGIN_SHARE: f32 = 0.2;
-
-/// A lookup reads at most this many slots on each side of the likeliest, and as many more after a miss.
-const MAX_LOOKUP_MARGIN: f32 = 7.0;
-/// Beyond a margin of this many slots, a read covers fewer slots as the margin grows. Wide reads of a
-/// reversed tail would otherwise saturate the links, which makes its commits less predictable still.
-const MAX_USEFUL_MARGIN: f32 = 14.0;
+/// With a margin above this many leaves, commits are irregular. A leaf then counts as linked only if this share of the
+/// margin allows it.
+const MAX_REGULAR_MARGIN: f64 = 1.0;
+const CERTAIN_MARGIN_SHARE: f64 = 0.8;
 
 /// Where a probe is in a run.
 pub(super) enum TailLocation {
@@ -58,96 +54,6 @@ pub(super) enum TailLocation {
     Recent(TailEstimate),
 }
 
-/// The expected state of a tail, when a read for a probe above its known left link arrives.
-pub(super) struct TailEstimate {
-    pub(super) geometry: SlotGeometry,
-    pub(super) needs_forecast: bool,
-    /// The leaf that the forecast has for the probe, and the position in that from 0 to 1.
-    pub(super) leaf: Option<(Route, f32)>,
-    pub(super) may_be_linked: bool,
-    pub(super) is_likely_linked: bool,
-    pub(super) may_be_in_tail: bool,
-    /// The low fence of the tail, if the probe is still in it and the fence is predictable.
-    pub(super) low: Option<Bytes>,
-    /// The first slots, which hold the newest block if the tail splits sooner than expected.
-    split_slot_count: usize,
-    is_reversed: bool,
-    /// In slots above that fence: the probe, the end of the entries, and their errors.
-    probe_height: f32,
-    top_height: f32,
-    probe_margin: f32,
-    top_margin: f32,
-    /// How many slots the newest key is above `top_height`, because late inserts have yet to come.
-    top_lead: f32,
-    /// The mean number of entries in a full block.
-    block_capacity: f32,
-}
-
-/// The slots of a tail that a read covers.
-pub(super) struct TailWindow {
-    /// These follow the header, and hold the newest block if the prediction is wrong.
-    pub(super) first_slot_count: usize,
-    pub(super) slots: Range<usize>,
-    /// The likeliest slot of the probe.
-    pub(super) slot: usize,
-    /// About how many entries the tail has for a descending page.
-    pub(super) entry_count: f32,
-}
-
-impl TailEstimate {
-    /// Returns the slots that hold the probe and `entry_count` entries, after `miss_count` misses.
-    pub(super) fn choose_window(
-        &self,
-        demand: &Demand<'_>,
-        entry_count: f32,
-        miss_count: u32,
-    ) -> TailWindow {
-        let Self {
-            geometry, probe_height: probe, top_height: top, probe_margin, top_margin, ..
-        } = *self;
-        let slot_count = entry_count / self.block_capacity;
-        let (below, above) = if demand.is_reverse { (slot_count, 0.0) } else { (0.0, slot_count) };
-        let retry_margin = (RETRY_MARGIN * miss_count as usize) as f32;
-        let useful_margin =
-            top_margin.min(MAX_USEFUL_MARGIN.powi(2) * (1 + miss_count) as f32 / top_margin);
-        let (mut first_slot_count, available);
-        let (mut start, expected, mut end) = if self.is_reversed {
-            let (depth, margin) = (top - probe, useful_margin + probe_margin + retry_margin);
-            let near_margin =
-                if demand.is_reverse { top_margin + probe_margin + retry_margin } else { margin };
-            // The newest block has the longest keys, and is half empty.
-            let max_depth = (depth + self.top_lead + margin).clamp(0.0, depth.max(0.0) + margin);
-            first_slot_count = usize::from(depth < top_margin + probe_margin);
-            available = probe.min(top + useful_margin);
-            let end = max_depth + below + 0.5 * f32::from(u8::from(demand.is_reverse));
-            (depth - near_margin - above, depth, end)
-        } else {
-            let lowest = (probe - probe_margin).min(top - top_margin * LOWER_MARGIN_SHARE);
-            let highest = (probe + probe_margin + above).min(top + top_margin);
-            first_slot_count =
-                self.split_slot_count * usize::from(self.leaf.is_none() && miss_count > 0);
-            available = probe.min(top - top_margin * LOWER_MARGIN_SHARE).max(0.0);
-            // A descending page that is short at its far end is continued.
-            let lower_margin = if demand.is_reverse { 0.0 } else { retry_margin };
-            (lowest - below - lower_margin, probe.min(top), highest + retry_margin)
-        };
-        if demand.is_lookup() {
-            let max_margin = MAX_LOOKUP_MARGIN * (1 + miss_count) as f32;
-            let center = expected.max(0.0);
-            (start, end) = (start.max(center - max_margin), end.min(center + max_margin));
-        }
-        if miss_count > 1 {
-            (first_slot_count, start, end) = (0, 0.0, f32::INFINITY);
-        }
-        TailWindow {
-            first_slot_count,
-            slots: geometry.clamp_slot(start)..geometry.clamp_slot(end) + 1,
-            slot: geometry.clamp_slot(expected),
-            entry_count: available * self.block_capacity,
-        }
-    }
-}
-
 struct Tail {
     /// The bytes that precede a coordinate.
     prefix: Bytes,
@@ -159,6 +65,7 @@ struct Tail {
     clock: TailClock,
     /// The moving average of how far the newest key is above that.
     lead: f64,
+    last_view: LastView,
     is_reversed: bool,
 }
 
@@ -217,7 +124,10 @@ impl Tail {
         let last_count: usize = last_extents.map(|extent| usize::from(extent.leaf_count)).sum();
         let is_ending = top > (self.forecast.get_leaf_count() - last_count) as f64;
         let age = now.max(self.forecast_read_at) - self.forecast_read_at;
-        let max_age = MAX_FORECAST_AGE / if margin > MAX_STEADY_MARGIN { 8 } else { 1 };
+        let commit_step = f64::from(self.forecast.leaves_per_second) * MAX_COMMIT_SECONDS;
+        let max_age =
+            MAX_FORECAST_AGE / if margin > MAX_STEADY_MARGIN + commit_step { 8 } else { 1 };
+        let last_height = ((position - self.linked_count as f64) * leaf_slots) as f32;
         let may_be_linked = excess > -doubt;
         let leaf = may_be_linked.then(|| self.create_route(index as usize)).flatten();
         let low = self.forecast.get_leaf(base as usize).filter(|_| margin < MAX_STEADY_MARGIN);
@@ -240,6 +150,12 @@ impl Tail {
             top_margin: (margin * leaf_slots) as f32,
             top_lead: (self.lead.max(0.0) * leaf_slots) as f32,
             block_capacity: self.get_block_capacity() as f32,
+            last_view: self.last_view,
+            last_height,
+            is_doubtful: self.is_reversed
+                && margin > MAX_REGULAR_MARGIN
+                && excess < doubt * CERTAIN_MARGIN_SHARE
+                && last_height < self.last_view.newest_height,
         }
     }
 
@@ -258,6 +174,12 @@ impl Tail {
         if header.is_reversed {
             let height = (header.first_slot as f64 + 0.5) / self.count_leaf_slots();
             self.clock.record_position(base + height, sent_at);
+            let block_count = header.first_slot as f32 + 0.5;
+            if is_new || block_count != self.last_view.block_count {
+                let newest_height =
+                    block_count + (self.lead.max(0.0) * self.count_leaf_slots()) as f32;
+                self.last_view = LastView { block_count, newest_height };
+            }
         }
         self.clock.record_link(base..base + self.get_capacity(), is_new, sent_at);
         true
@@ -272,6 +194,8 @@ impl Tail {
         if self.is_reversed {
             let position = self.get_position(Probe::at(&block.get_low(&self.prefix)));
             if position.is_finite() {
+                self.last_view.newest_height =
+                    ((position - self.linked_count as f64) * self.count_leaf_slots()) as f32;
                 self.lead += (position - self.clock.predict_position(sent_at) - self.lead) / 4.0;
             }
         } else {
@@ -313,14 +237,20 @@ impl Tails {
     #[inline]
     pub(super) fn find_linked_leaf(&self, tail: Pointer, key: &[u8]) -> Option<(Child, f32)> {
         let tail = self.0.get(&tail)?;
-        let position = tail.get_position(Probe::at(key));
-        let index =
-            (0.0..tail.linked_count as f64).contains(&position).then_some(position as u32)?;
-        let pointer = tail.forecast.get_leaf(index as usize)?.pointer;
-        Some((
-            Child::new(pointer, Some(tail.forecast.geometry)),
-            (position - f64::from(index)) as f32,
-        ))
+        let (forecast, length) = (&tail.forecast, tail.prefix.len());
+        compare_keys(key.get(..length)?, &tail.prefix).is_eq().then_some(())?;
+        let mut distance = get_coordinate(key, length).checked_sub(forecast.origin)?;
+        let mut linked_count = tail.linked_count;
+        for extent in &forecast.extents {
+            let count = linked_count.min(extent.leaf_count.into());
+            let Some(rest) = distance.checked_sub(extent.span * count as u64) else {
+                let leaf = extent.get_pointer((distance / extent.span) as usize);
+                let position = (distance % extent.span) as i64 as f64 / extent.span as i64 as f64;
+                return Some((Child::new(leaf, Some(forecast.geometry)), position as f32));
+            };
+            (distance, linked_count) = (rest, linked_count - count);
+        }
+        None
     }
 
     /// Returns `None` if no forecast of `tail` is known.
@@ -418,8 +348,16 @@ impl Tails {
         clock.follow_forecast(shift as f64, forecast.leaves_per_second);
         let (prefix, forecast_read_at, is_reversed) =
             (copy_bytes(prefix), sent_at, header.is_reversed);
-        let tail =
-            Tail { prefix, forecast, forecast_read_at, linked_count, clock, lead, is_reversed };
+        let tail = Tail {
+            prefix,
+            forecast,
+            forecast_read_at,
+            linked_count,
+            clock,
+            lead,
+            last_view: LastView::default(),
+            is_reversed,
+        };
         self.0.insert(pointer, Box::new(tail));
     }
 }

@@ -1,6 +1,6 @@
 //! The limits of a request, and its errors.
 
-use farleaf_fabric::control::MAX_SNAPSHOTS;
+use farleaf_fabric::control::{MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS};
 use farleaf_pool::SnapshotEnd;
 
 /// Largest key.
@@ -147,7 +147,9 @@ pub enum Cause {
     DataLost,
     #[error("a restore has exclusive use of the pool: wait for it, or repeat it if it has stopped")]
     Restoring,
-    #[error("the pool has its maximum of {MAX_SNAPSHOTS} snapshots")]
+    #[error(
+        "the pool has its maximum of snapshots: {MAX_SNAPSHOTS}, or {MAX_LOW_PRIORITY_SNAPSHOTS} for RESP clients"
+    )]
     TooManySnapshots,
     #[error("the client is closed")]
     Closed,

@@ -8,6 +8,7 @@ mod write;
 
 use std::ops::Bound;
 
+pub use farleaf_fabric::control::SnapshotPriority;
 pub use farleaf_pool::SnapshotEnd;
 
 pub(crate) use self::batch::find_idempotency_key;
@@ -130,7 +131,7 @@ pub enum Request {
     /// existing values. The response is [`Response::Loaded`]. About 1 MiB per request is efficient.
     Load(Entries),
     /// Preserves the state of the index at one moment during the request. The response is [`Response::Snapshot`].
-    CreateSnapshot,
+    CreateSnapshot(SnapshotPriority),
     /// Runs a [`Request::Get`] or a [`Request::Scan`] on that state. The timeout of a scan applies to each of its reads.
     AtSnapshot(SnapshotHandle, Box<Request>),
 }
@@ -145,7 +146,7 @@ impl Request {
                 | Self::Scan { .. }
                 | Self::Count { .. }
                 | Self::ListKeys { .. }
-                | Self::CreateSnapshot
+                | Self::CreateSnapshot(_)
                 | Self::AtSnapshot(..)
         )
     }
@@ -180,7 +181,7 @@ impl Request {
             | Self::Count { range, .. }
             | Self::ListKeys { range, .. }
             | Self::DeleteRange(range) => range.validate(),
-            Self::CreateSnapshot => Ok(()),
+            Self::CreateSnapshot(_) => Ok(()),
             Self::AtSnapshot(_, read) => match **read {
                 Self::Get(_) | Self::Scan { .. } => read.validate(),
                 _ => Err(Error::InvalidRequest("a snapshot can only be read")),

@@ -30,6 +30,18 @@ pub struct BatchId {
     pub(crate) sequence: u64,
 }
 
+impl BatchId {
+    /// Returns the id of the attempt with `number` among those of `lease`.
+    pub(crate) fn new(lease: LeaseId, number: u64, is_direct: bool) -> Self {
+        Self { lease, sequence: number << 1 | u64::from(is_direct) }
+    }
+
+    /// Returns whether the attempt has the lock of its anchor instead of a pending envelope.
+    pub(crate) fn is_direct(self) -> bool {
+        self.sequence & 1 == 1
+    }
+}
+
 /// The condition of a step of an atomic batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BatchStep {

@@ -1,17 +1,21 @@
 //! Filling the cache ahead of need.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 
 use super::Routes;
 use super::window::Window;
-use crate::format::node::ROOT;
+use crate::format::node::{Child, ROOT};
 use crate::key::Probe;
 use crate::request::Bytes;
 
 /// Bound on the reads in flight, so that they delay requests by little.
 const PRELOAD_CONCURRENCY: usize = 96;
+/// While this worker has requests, each read waits for `YIELD_TIME` if the frames of its link queue for longer than this.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(5);
+const YIELD_TIME: Duration = Duration::from_millis(500);
 
 /// Reads the parents of leaves that are not cached, until the cache is full.
 ///
@@ -57,7 +61,17 @@ async fn preload_range(routes: &Rc<Routes>, start: Bytes, end: Option<&Bytes>) {
         let parents: Vec<_> = indexes.map(|index| node.get_child(index)).collect();
         Some((stream::iter(parents), Some(route.high).filter(|high| !high.is_empty())))
     };
-    let read_parent = async |parent| drop(routes.read_inner(Window::for_node(parent)).await);
+    let read_parent = async |parent: Child| {
+        let link =
+            routes.session.get_member_link(routes.session.get_read_member(parent.pointer.node));
+        if routes.worker.pending.get_request_count() > 0
+            && link.get_queueing_delay() > MAX_QUEUEING_DELAY
+        {
+            routes.fabric.count_event("preload_yielded");
+            routes.fabric.sleep(YIELD_TIME).await;
+        }
+        drop(routes.read_inner(Window::for_node(parent)).await);
+    };
     stream::unfold(Some(start), list_parents)
         .flatten()
         .for_each_concurrent(PRELOAD_CONCURRENCY, read_parent)

@@ -51,13 +51,6 @@ impl Window {
         (self.start.into(), (self.end - self.start).into())
     }
 
-    /// Returns the slot at the start of a window from [`Window::for_slots`], unless it is the whole node.
-    #[inline]
-    pub(crate) fn get_first_slot(&self) -> Option<usize> {
-        let start = usize::from(self.start).checked_sub(HEADER_BYTES)?;
-        Some(start / self.child.geometry?.get_stride())
-    }
-
     pub(crate) fn has_header(&self) -> bool {
         self.start == 0
     }

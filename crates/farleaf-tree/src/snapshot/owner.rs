@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farleaf_fabric::Semaphore;
-use farleaf_fabric::control::SNAPSHOT_TIMEOUT;
+use farleaf_fabric::control::{SNAPSHOT_TIMEOUT, SnapshotPriority};
 use farleaf_pool::{CreationFailure, PoolSnapshot, SnapshotLinks};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -41,20 +41,24 @@ impl SnapshotOwner {
         owner
     }
 
-    pub(crate) fn start_creation(self: &Rc<Self>, id: RequestId) {
+    pub(crate) fn start_creation(self: &Rc<Self>, id: RequestId, priority: SnapshotPriority) {
         let owner = self.clone();
         self.spawner.spawn(async move {
-            let result = owner.create_snapshot(id).await;
+            let result = owner.create_snapshot(id, priority).await;
             let response = result.map(|snapshot| Response::Snapshot(owner.add_snapshot(snapshot)));
             owner.worker.pending.complete(id, response, None);
         });
     }
 
-    async fn create_snapshot(&self, id: RequestId) -> Result<PoolSnapshot, Error> {
+    async fn create_snapshot(
+        &self,
+        id: RequestId,
+        priority: SnapshotPriority,
+    ) -> Result<PoolSnapshot, Error> {
         let _lock = self.creation_lock.acquire(1).await;
         while self.worker.pending.is_pending(id) {
             let started_at = self.fabric.get_time();
-            match self.session.create_snapshot(&self.links).await {
+            match self.session.create_snapshot(&self.links, priority).await {
                 Ok(snapshot) => return Ok(snapshot),
                 Err(CreationFailure::LimitReached) => {
                     return Err(Error::NotApplied(Cause::TooManySnapshots));

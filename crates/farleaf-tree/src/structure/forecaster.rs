@@ -324,8 +324,15 @@ impl Forecaster {
             let now = self.fabric.get_time();
             let idle_time = TIDY_INTERVAL.max(self.fabric.get_peak_round_trip() * IDLE_ROUND_TRIPS);
             let is_active = |range: Rc<HotRange>| {
+                // A tail that waits for the senders behind it has no inserts of its own.
+                let is_recent = |time| now - time < idle_time;
                 range.successor.get().is_none()
-                    && now - range.meter.borrow().last_insert_at < idle_time
+                    && (is_recent(range.meter.borrow().last_insert_at)
+                        || range
+                            .merge
+                            .borrow()
+                            .as_ref()
+                            .is_some_and(|it| it.updated_at.is_some_and(is_recent)))
             };
             self.end_plans(|run| !run.range.upgrade().is_some_and(is_active));
         }

@@ -196,7 +196,9 @@ impl Splitter {
         }
         let mut planned = planned.into_iter().peekable();
         new_nodes.reserve(parts.len());
-        for LowerPart { mut node, image } in parts {
+        let mut parts = parts.into_iter();
+        while let Some(LowerPart { mut node, image }) = parts.next() {
+            parts.as_slice().first().inspect(|next| next.image.prefetch_bytes());
             // A span that has overflowed has several leaves. The planned node is the highest, which the tail links.
             let (spare, permit) = match planned.next_if(|it| it.high == node.high) {
                 Some(PlannedNode { spare, permit, .. }) => (spare, permit),

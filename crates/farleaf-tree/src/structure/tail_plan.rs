@@ -236,7 +236,8 @@ impl TailPlan {
         loop {
             let span = self.get_span(fences.len());
             let fence = create_fence(&self.prefix, low.checked_add(span)?);
-            let next_count = entries.len() - entries.count_below_fence(&fence);
+            let next_count =
+                entries.len() - entries.find_fence_after(entries.len() - remaining_count, &fence);
             // Late inserts fill the highest leaves last, so an empty one below many keys is a gap between clusters.
             // At a confirmed density the first writer alone can have many, so only those of the next leaf count.
             let leaf_count = remaining_count - next_count;

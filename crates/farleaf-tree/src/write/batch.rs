@@ -6,9 +6,9 @@ use bumpalo::Bump;
 use farleaf_fabric::{SeededBug, Ticket, Timestamp};
 use farleaf_pool::{Inbox, NoWritableNode, Priority};
 
+use super::answers::Answers;
 use super::evaluation::{Evaluation, LeafChanges};
 use super::large_values::{LargeValues, Reference};
-use super::results::ResultTable;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{ParkedWrites, Responder};
 use crate::entries::Edit;
@@ -22,14 +22,14 @@ use crate::structure::{Change, EncodedCommit, PostedCommit, Structure};
 #[must_use]
 pub(super) struct Batch {
     operations: Vec<Operation>,
-    results: ResultTable,
-    remote_count: usize,
+    answers: Answers,
 }
 
 impl Batch {
+    /// Drops the operations, whose commit can no longer fail.
     #[inline]
-    pub(super) fn is_answered(&self) -> bool {
-        self.operations.is_empty()
+    pub(super) fn into_answers(self) -> Answers {
+        self.answers
     }
 }
 
@@ -77,41 +77,33 @@ impl BatchCommitter {
         let (arena, values) = (Bump::new(), (&references[..], &large_values));
         let mut evaluation = Evaluation::default();
         self.evaluate_batch(guard, &operations, values, &arena, &mut evaluation);
-        let Evaluation { edits, changes, regrouping, results, .. } = &mut evaluation;
+        let Evaluation { edits, changes, regrouping, answers, .. } = &mut evaluation;
         self.follow_sequence(guard, &operations, edits);
         HotRange::record_inserts(guard, edits, changes.insert_count, self.fabric.get_time());
         self.structure.locks.extend_cache_time(guard.get_state(), changes.insert_count);
         guard.get_state().freed_bytes.update(|count| count + changes.freed_bytes);
         let staging = stage_edits(guard, edits, std::mem::take(changes), may_edit_blocks);
-        let (regrouping, results) = (std::mem::take(regrouping), std::mem::take(results));
+        let (regrouping, answers) = (std::mem::take(regrouping), std::mem::take(answers));
         drop(evaluation);
         self.regroup_batch(&mut operations, regrouping);
-        let remote_count = self.record_senders(guard, &operations);
-        (Batch { operations, results, remote_count }, staging)
+        self.record_senders(guard, &answers, operations.len());
+        (Batch { operations, answers }, staging)
     }
 
-    /// Records who writes to the leaf, and returns how many of `operations` are remote. A write that is parked
+    /// Records who writes to the leaf, given the `answers` of `operation_count` operations. A write that is parked
     /// or declined does not count, or a handoff would lead to the next one.
     #[inline]
-    fn record_senders(&self, guard: &Guard, operations: &[Operation]) -> usize {
+    fn record_senders(&self, guard: &Guard, answers: &Answers, operation_count: usize) {
         let (now, state) = (self.fabric.get_time(), guard.get_state());
-        let (range, position) = (state.hot_range.borrow(), state.get_position(now));
-        let mut lag = range.as_ref().map(|range| range.lag.borrow_mut()).zip(position);
-        let mut remote_count = 0;
-        for operation in operations {
-            let sender = operation.get_remote().map(|remote| &*remote.sender);
-            remote_count += usize::from(sender.is_some());
-            if let Some((lag, position)) = lag.as_mut().filter(|_| operation.is_write()) {
-                lag.record_write(sender.map(|sender| sender.slot), *position, now);
-            }
+        let Some(range) = &*state.hot_range.borrow() else { return };
+        if let Some(position) = state.get_position(now) {
+            let mut lag = range.lag.borrow_mut();
+            answers.list_writers().for_each(|slot| lag.record_write(slot, position, now));
         }
-        if let Some(range) = &*range {
-            let local_count = operations.len() - remote_count;
-            range.operation_counts.update(|[local, remote]| {
-                [local + local_count as u32, remote + remote_count as u32]
-            });
-        }
-        remote_count
+        let local_count = operation_count - answers.remote_count;
+        range.operation_counts.update(|[local, remote]| {
+            [local + local_count as u32, remote + answers.remote_count as u32]
+        });
     }
 
     /// Stages `operations`, which left their queue at `taken_at`, after the transfers of their large values,
@@ -121,7 +113,7 @@ impl BatchCommitter {
         guard: &mut Guard,
         operations: Vec<Operation>,
         taken_at: Timestamp,
-    ) -> Result<(Batch, PostedCommit), BatchError> {
+    ) -> Result<(Answers, PostedCommit), BatchError> {
         let transfers = self.transfer_large_values(guard, &operations).await;
         let (batch, staging) = self.stage_batch(guard, operations, transfers);
         let encoded = self.encode_batch(guard, batch, staging, taken_at).await?;
@@ -135,7 +127,7 @@ impl BatchCommitter {
         mut batch: Batch,
         staging: Staging,
         taken_at: Timestamp,
-    ) -> Result<(Batch, Option<EncodedCommit>), BatchError> {
+    ) -> Result<(Answers, Option<EncodedCommit>), BatchError> {
         let prerequisite =
             self.get_prerequisite(guard, &batch, !matches!(staging, Staging::Unchanged));
         // No operation was stale at `taken_at`, so only a wait needs this check.
@@ -144,7 +136,9 @@ impl BatchCommitter {
                 && self.responder.has_expired_operation(&batch.operations)
         };
         let commit = match staging {
-            Staging::Unchanged if batch.operations.is_empty() => return Ok((batch, None)),
+            Staging::Unchanged if batch.operations.is_empty() => {
+                return Ok((batch.into_answers(), None));
+            }
             Staging::Unchanged => Ok(Some(EncodedCommit::new(guard, None, prerequisite))),
             Staging::Blocks(difference) => {
                 Ok(Some(EncodedCommit::new(guard, Some(difference), prerequisite)))
@@ -169,24 +163,20 @@ impl BatchCommitter {
                 Err(NoWritableNode) => BatchError::NoWritableNode(batch.operations),
             });
         };
-        Ok((batch, Some(commit)))
+        Ok((batch.into_answers(), Some(commit)))
     }
 
-    /// Writes the `commit` of `batch` to the leaf of `state`. [`BatchCommitter::finish_batch`] must follow.
+    /// Writes the `commit` with `answers` to the leaf of `state`. [`BatchCommitter::finish_batch`] must follow.
     pub(super) async fn post_batch(
         &self,
         state: &NodeLockState,
-        (mut batch, commit): (Batch, Option<EncodedCommit>),
-    ) -> (Batch, PostedCommit) {
-        let Some(mut commit) = commit else { return (batch, PostedCommit::default()) };
+        (mut answers, commit): (Answers, Option<EncodedCommit>),
+    ) -> (Answers, PostedCommit) {
+        let Some(mut commit) = commit else { return (answers, PostedCommit::default()) };
         let posted = self.structure.write_commit(&mut commit).await;
-        self.record_publication(
-            state,
-            &mut batch,
-            posted.publication.is_some(),
-            posted.frame_count,
-        );
-        (batch, posted)
+        let is_in_flight = posted.publication.is_some();
+        self.record_publication(state, &mut answers, is_in_flight, posted.frame_count);
+        (answers, posted)
     }
 
     /// Returns whether the answers follow a commit of the leaf on its connection.
@@ -204,16 +194,16 @@ impl BatchCommitter {
         has_edits: bool,
     ) -> Option<Ticket> {
         let is_ordered = has_edits && self.is_at_home(guard.get_state());
-        (batch.remote_count > 0 && !is_ordered).then(|| self.get_offset_write()).flatten()
+        (batch.answers.remote_count > 0 && !is_ordered).then(|| self.get_offset_write()).flatten()
     }
 
-    /// Follows the last write of the commit of `batch`, which took `frame_count` frames. If that write
+    /// Follows the last write of the commit with `answers`, which took `frame_count` frames. If that write
     /// `is_in_flight` to the home of this worker, the remote operations are answered behind it.
     #[inline]
     pub(super) fn record_publication(
         &self,
         state: &NodeLockState,
-        batch: &mut Batch,
+        answers: &mut Answers,
         is_in_flight: bool,
         frame_count: u32,
     ) {
@@ -221,26 +211,18 @@ impl BatchCommitter {
             && (self.is_at_home(state)
                 || self.fabric.has_bug(SeededBug("answer-before-publication")));
         let frame_count = u64::from(frame_count) + u64::from(!is_answered_now);
-        self.update_statistics(|it| it.delegated_frames += frame_count * batch.remote_count as u64);
-        if is_answered_now && batch.remote_count > 0 {
-            for operation in batch.operations.extract_if(.., |it| it.is_remote()) {
-                batch.results.deliver_result(&self.responder, operation);
-            }
+        self.update_statistics(|it| {
+            it.delegated_frames += frame_count * answers.remote_count as u64
+        });
+        if is_answered_now && answers.remote_count > 0 {
+            answers.deliver_remote_results(&self.responder);
         }
     }
 
-    /// Waits until `commit` is published, and delivers the remaining results of `batch`.
-    pub(super) async fn finish_batch(&self, (batch, commit): (Batch, PostedCommit)) {
+    /// Waits until `commit` is published, and delivers its remaining `answers`.
+    pub(super) async fn finish_batch(&self, (answers, commit): (Answers, PostedCommit)) {
         self.structure.finish_commit(commit).await;
-        self.deliver_results(batch);
-    }
-
-    /// Delivers the remaining results of `batch`, whose commit is published.
-    #[inline]
-    pub(super) fn deliver_results(&self, Batch { operations, mut results, .. }: Batch) {
-        for operation in operations {
-            results.deliver_result(&self.responder, operation);
-        }
+        answers.deliver_results(&self.responder);
     }
 
     /// Returns the write of the consumed offset. Until it is stored no effect of a delegated write may

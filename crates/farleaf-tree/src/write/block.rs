@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use super::combiner::Combiner;
 use super::mutation::apply_mutation;
+use super::slot_margins::{SlotMargins, WriteClass};
 use crate::context::{Context, deref_to_context};
 use crate::entries::{Effect, StoredValue};
 use crate::format::edit::EditBuffers;
@@ -28,7 +29,7 @@ use crate::format::node::Child;
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::format::view::View;
 use crate::key::Probe;
-use crate::locks::{COMMIT_ROUND_TRIPS, LocalLatch, NodeLockState};
+use crate::locks::{BriefLatch, COMMIT_ROUND_TRIPS, NodeLockState};
 use crate::operation::{Operation, OperationResult, Origin, complete_request};
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
@@ -48,13 +49,24 @@ struct RoutedRequest {
     retry_count: u8,
     /// Its attempts that have found the leaf locked.
     busy_count: u8,
-    /// The first slot of its first read, unless that is the whole leaf.
-    slot: Option<u8>,
+    /// It is unknown in a tail.
+    location: Option<KeyLocation>,
 }
+
+/// Where the cache expects the key of a write in its leaf.
+#[derive(Clone, Copy)]
+struct KeyLocation {
+    /// The first of the two nearest slots.
+    slot: u8,
+    class: WriteClass,
+}
+
+/// The first read of a write.
+type FirstRead = (Window, Option<KeyLocation>);
 
 impl RoutedRequest {
     fn new(id: RequestId, retry_count: u8) -> Self {
-        Self { id, retry_count, busy_count: 0, slot: None }
+        Self { id, retry_count, busy_count: 0, location: None }
     }
 }
 
@@ -68,12 +80,12 @@ struct BlockWrite {
 
 enum Step {
     /// The ticket reads `window`, behind the `CAS`.
-    Lock { latch: LocalLatch, lock: PostedLock, window: Window, header: Ticket },
+    Lock { latch: BriefLatch, lock: PostedLock, window: Window, header: Ticket },
     /// The ticket reads the whole leaf.
-    Load { latch: LocalLatch, lock: Lock, window: Window },
+    Load { latch: BriefLatch, lock: Lock, window: Window },
     /// The ticket follows the write of `difference` to the backup.
     Replicate {
-        latch: LocalLatch,
+        latch: BriefLatch,
         lock: Lock,
         commit: PendingCommit,
         difference: PartDifference,
@@ -91,6 +103,7 @@ pub(super) struct BlockWriter {
     structure: Rc<Structure>,
     combiner: Rc<Combiner>,
     waiting_ids: RefCell<VecDeque<RequestId>>,
+    margins: SlotMargins,
     /// By member.
     queues: Vec<RefCell<VecDeque<BlockWrite>>>,
 }
@@ -104,7 +117,8 @@ impl BlockWriter {
         combiner: Rc<Combiner>,
     ) -> Self {
         let queues = (0..context.session.get_member_count()).map(|_| RefCell::default()).collect();
-        Self { context, structure, combiner, waiting_ids: RefCell::default(), queues }
+        let (waiting_ids, margins) = Default::default();
+        Self { context, structure, combiner, waiting_ids, margins, queues }
     }
 
     #[inline]
@@ -127,11 +141,11 @@ impl BlockWriter {
             let count = waiting_ids.len().min(PREFETCH_GROUP);
             let ids = waiting_ids.drain(..count).filter(|&id| self.worker.pending.is_pending(id));
             let ids: SmallVec<[_; PREFETCH_GROUP]> = ids.collect();
-            for (&id, window) in ids.iter().zip(self.find_windows(&ids)) {
+            for (&id, read) in ids.iter().zip(self.plan_reads(&ids)) {
                 let request = RoutedRequest::new(id, 0);
-                let member = window.map(|it| self.session.get_primary_index(it.child.pointer.node));
+                let member = read.map(|it| self.session.get_primary_index(it.0.child.pointer.node));
                 if member.is_none_or(|member| self.admit_write(id, member))
-                    && !window.is_some_and(|window| self.start_write(request, window))
+                    && !read.is_some_and(|read| self.start_write(request, read))
                 {
                     route_request(id);
                 }
@@ -167,48 +181,56 @@ impl BlockWriter {
             && !operation.is_suspect.get()
             && self.accepts_write(write)
             && self.worker.pending.is_pending(request.id)
-            && self.find_windows(&[request.id])[0].is_some_and(|window| {
+            && self.plan_reads(&[request.id])[0].is_some_and(|read| {
                 let link = self.session.get_replica_links(pointer.node)[1];
-                window.child.pointer == pointer
+                read.0.child.pointer == pointer
                     && link.get_free_read_bytes() > 0
-                    && self.start_write(request, window)
+                    && self.start_write(request, read)
             })
     }
 
     /// Returns `false` if this worker already uses the leaf, or its commit would have to wait.
     #[inline]
-    fn start_write(&self, mut request: RoutedRequest, window: Window) -> bool {
-        request.slot = window.get_first_slot().map(|slot| slot as u8);
-        let pointer = window.child.pointer;
+    fn start_write(&self, request: RoutedRequest, (window, location): FirstRead) -> bool {
+        let (request, pointer) = (RoutedRequest { location, ..request }, window.child.pointer);
         self.session.can_commit(pointer.node)
             && (self.structure.locks.try_latch(pointer))
                 .is_some_and(|latch| self.post_lock(request, latch, window).is_ok())
     }
 
     /// Returns what to read for each of the pending writes `ids`, if the cache names its leaf.
-    fn find_windows(&self, ids: &[RequestId]) -> [Option<Window>; PREFETCH_GROUP] {
+    fn plan_reads(&self, ids: &[RequestId]) -> [Option<FirstRead>; PREFETCH_GROUP] {
         let writes: SmallVec<[_; PREFETCH_GROUP]> = ids
             .iter()
             .map(|&id| self.worker.pending.get_write(id).expect("id is pending"))
             .collect();
         let probes: SmallVec<[_; PREFETCH_GROUP]> =
             writes.iter().map(|write| Probe::at(&write.key)).collect();
-        let mut windows = [None; PREFETCH_GROUP];
+        let mut reads = [None; PREFETCH_GROUP];
         self.worker.cache.borrow().visit_leaves(&probes, |index, leaf| {
             let child = leaf.get_child();
-            windows[index] = match leaf.locate_key(probes[index].key) {
+            reads[index] = match leaf.locate_key(probes[index].key) {
                 _ if child.is_marked => None,
                 Some((child @ Child { geometry: Some(geometry), .. }, position)) => {
                     let slot =
                         geometry.clamp_slot(position * geometry.get_slot_count() as f32 - 0.5);
-                    Some(Window::for_slots(child, slot..slot + 2))
+                    let class =
+                        WriteClass::new(&writes[index], leaf.get_child().geometry.is_none());
+                    let window =
+                        self.margins.get_margin(class).map_or(Window::for_node(child), |it| {
+                            Window::for_slots(child, slot.saturating_sub(it)..slot + 2 + it)
+                        });
+                    Some((
+                        window.include_adjacent_header(),
+                        Some(KeyLocation { slot: slot as u8, class }),
+                    ))
                 }
                 // Any slot may be that of the key, as in a tail.
-                _ => (!self.combiner.locker.contention.expects_busy_lock())
-                    .then(|| Window::for_node(child)),
+                _ => (!self.combiner.locker.contention.expects_race_for_tails())
+                    .then(|| (Window::for_node(child), None)),
             };
         });
-        windows
+        reads
     }
 
     /// Posts an attempt on the lock. Returns `latch` if the lock list has no room.
@@ -216,9 +238,9 @@ impl BlockWriter {
     fn post_lock(
         &self,
         request: RoutedRequest,
-        latch: LocalLatch,
+        latch: BriefLatch,
         window: Window,
-    ) -> Result<(), LocalLatch> {
+    ) -> Result<(), BriefLatch> {
         let (_purpose, node) = (Purpose::Lock.enter(), window.child.pointer.node);
         let Some(lock) = self.session.post_lock(node) else { return Err(latch) };
         let header =
@@ -267,13 +289,11 @@ impl BlockWriter {
     #[inline]
     fn prefetch_write(&self, BlockWrite { request, ticket, step }: &BlockWrite) {
         match step {
-            Step::Lock { latch, .. } | Step::Load { latch, .. } => {
+            Step::Lock { .. } | Step::Load { .. } => {
                 self.worker.pending.prefetch_requests(&[request.id]);
-                farleaf_fabric::prefetch(&*latch.state);
                 ticket.get_data().map(farleaf_fabric::prefetch);
             }
-            Step::Replicate { latch, difference, .. } => {
-                farleaf_fabric::prefetch(&*latch.state);
+            Step::Replicate { difference, .. } => {
                 difference.list_patches().for_each(|patch| farleaf_fabric::prefetch(patch.bytes));
             }
             Step::Finish(_) | Step::Measure { .. } => {}
@@ -286,7 +306,7 @@ impl BlockWriter {
         match step {
             Step::Lock { latch, lock, window, header } => {
                 let outcome = lock.finish_attempt();
-                if request.busy_count == 0 && window.is_whole_node() {
+                if request.busy_count == 0 && request.location.is_none() {
                     // Another single write is gone before the next attempt.
                     let is_kept = outcome.as_ref().is_err_and(|&word| is_lock_cached(word));
                     self.combiner.locker.contention.record_first_attempt(is_kept);
@@ -303,7 +323,7 @@ impl BlockWriter {
                 self.apply_write(request, latch, lock, window, [bytes, bytes])
             }
             Step::Replicate { latch, lock, commit, difference, result, min_fill } => {
-                let (_purpose, pointer) = (Purpose::Commit.enter(), latch.state.pointer);
+                let (_purpose, pointer) = (Purpose::Commit.enter(), latch.pointer);
                 let ticket = commit.publish(&self.session, &lock, difference.list_patches());
                 let member = self.session.get_primary_index(lock.get_node());
                 drop((lock, latch));
@@ -336,20 +356,21 @@ impl BlockWriter {
     fn retry_lock(
         &self,
         mut request: RoutedRequest,
-        mut latch: LocalLatch,
+        mut latch: BriefLatch,
         window: Window,
         (word, header): (u64, Ticket),
     ) {
         request.busy_count += 1;
         let is_wasteful =
-            window.is_whole_node() && self.combiner.locker.contention.expects_busy_lock();
+            request.location.is_none() && self.combiner.locker.contention.expects_race_for_tails();
         if u32::from(request.busy_count) < COMMIT_ROUND_TRIPS
-            && !(is_lock_cached(word) || is_wasteful || latch.state.is_reserved.get())
+            && !(is_lock_cached(word) || is_wasteful || latch.is_reserved())
         {
             self.fabric.count_event("block_lock_retried");
             let Err(unused) = self.post_lock(request, latch, window) else { return };
             latch = unused;
         }
+        let latch = latch.into_local();
         if self.pass_to_combiner(request, &latch.state) {
             self.combiner
                 .queues
@@ -362,27 +383,29 @@ impl BlockWriter {
     fn apply_write(
         &self,
         request: RoutedRequest,
-        latch: LocalLatch,
+        latch: BriefLatch,
         lock: Lock,
         window: Window,
         [header, bytes]: [&[u8]; 2],
     ) {
         let (session, node) = (&self.session, lock.get_node());
         let Some(write) = self.worker.pending.get_write(request.id) else { return };
-        let is_alone = !latch.state.is_reserved.get() && session.can_commit(node);
+        let is_alone = !latch.is_reserved() && session.can_commit(node);
         let edit = (is_alone && self.is_below_entry_limit(window, bytes)).then(|| {
             let view = &window.create_view(session.get_checksum_key(), bytes);
-            let block = LockedBlock::find(header, view, &write.key, request.slot.map(usize::from))?;
+            let slot = request.location.map(|it| usize::from(it.slot));
+            let block = LockedBlock::find(header, view, &write.key, slot)?;
             edit_block(&block, view, &write, &mut self.structure.locks.edit_buffers.borrow_mut())
         });
         drop(write);
         let Some(edit) = edit.flatten() else {
-            let link = self.find_left_link(request.id, latch.state.pointer, header);
+            let link = self.find_left_link(request.id, latch.pointer, header);
             return match link {
                 Some(link) => self.reroute_write(request, link),
                 None => self.load_leaf(request, latch, lock, window, bytes),
             };
         };
+        edit.difference.as_ref().inspect(|it| self.record_margin(request, window, Some(it)));
         let (min_fill, BlockEdit { result, difference, .. }) = (self.choose_min_fill(&edit), edit);
         if !self.worker.pending.set_may_have_applied(request.id, difference.is_some()) {
             return;
@@ -403,6 +426,27 @@ impl BlockWriter {
         };
         let ticket = session.get_member_link(member).ping();
         self.add_write(member, BlockWrite { request, ticket, step });
+    }
+
+    /// Learns which slots a write has needed: those of its `difference`, or else all.
+    #[inline]
+    fn record_margin(
+        &self,
+        request: RoutedRequest,
+        window: Window,
+        difference: Option<&PartDifference>,
+    ) {
+        let Some((KeyLocation { slot, class }, geometry)) =
+            request.location.zip(window.child.geometry)
+        else {
+            return;
+        };
+        let [start, end] = [0, 2].map(|step| geometry.get_offset(usize::from(slot) + step));
+        let margin = difference.map(PartDifference::get_byte_range).map(|bytes| {
+            let distance = start.saturating_sub(bytes.start).max(bytes.end.saturating_sub(end));
+            distance.div_ceil(geometry.get_stride())
+        });
+        self.margins.record_write(class, margin, geometry.get_stride());
     }
 
     /// Returns the fill below which the leaf of `edit` is compacted, unless it need not be measured.
@@ -441,7 +485,7 @@ impl BlockWriter {
     fn load_leaf(
         &self,
         request: RoutedRequest,
-        latch: LocalLatch,
+        latch: BriefLatch,
         lock: Lock,
         window: Window,
         bytes: &[u8],
@@ -452,7 +496,10 @@ impl BlockWriter {
             let (ticket, step) = (self.post_read(window), Step::Load { latch, lock, window });
             self.fabric.count_event("block_window_widened");
             self.add_write(member, BlockWrite { request, ticket, step });
-        } else if self.pass_to_combiner(request, &latch.state) {
+        } else if let latch = latch.into_local()
+            && self.pass_to_combiner(request, &latch.state)
+        {
+            self.record_margin(request, window, None);
             if request.busy_count > 0 {
                 self.structure.locks.cache_lock(&latch.state, Duration::ZERO);
             }

@@ -15,6 +15,7 @@ use farleaf_fabric::{Purpose, Semaphore, Timestamp, prefetch};
 use futures::future::join;
 use smallvec::SmallVec;
 
+use super::answers::Answers;
 use super::batch::{Batch, BatchCommitter, BatchError, Staging};
 use super::contention::ContentionPredictor;
 use super::large_values::needs_transfer;
@@ -71,7 +72,11 @@ impl Combiner {
             queues: queues.clone(),
             delegator,
             responder: responder.clone(),
-            contention: ContentionPredictor::new(context.clone(), queues.clone()),
+            contention: ContentionPredictor::new(
+                context.clone(),
+                structure.admission.clone(),
+                queues.clone(),
+            ),
         };
         let combiner = Rc::new(Self {
             context: context.clone(),
@@ -206,9 +211,10 @@ impl Combiner {
         if operations.is_empty() && !self.queues.is_empty(guard.get_state()) {
             self.fabric.count_event("tail_awaits_senders");
             self.structure.locks.cache_lock(guard.get_state(), Duration::ZERO);
+            guard.announce_caching();
             return self.schedule_for_next_cycle(guard.get_state().clone());
         }
-        operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
+        operations.retain(|it| it.is_remote() || it.set_may_apply(self, it.is_write()));
         self.cache_if_contended(&mut guard, &operations);
         if needs_transfer(&guard, &operations) {
             let combiner = self.clone();
@@ -236,13 +242,13 @@ impl Combiner {
     ) {
         let (committer, state) = (&self.committer, guard.get_state().clone());
         let posted = match committer.encode_batch(&mut guard, batch, staging, turn.taken_at).await {
-            Ok((batch, Some(commit))) if turn.may_overlap && commit.may_overlap() => {
+            Ok((answers, Some(commit))) if turn.may_overlap && commit.may_overlap() => {
                 let end_turn = async {
-                    state.commits.wait_for_room().await;
+                    state.commits.wait_for_room(turn.cycle.is_none()).await;
                     drop(guard);
                     self.end_turn(state.clone(), Some(turn));
                 };
-                let write = committer.post_batch(&state, (batch, Some(commit)));
+                let write = committer.post_batch(&state, (answers, Some(commit)));
                 let (posted, ()) = join(write, end_turn).await;
                 return committer.finish_batch(posted).await;
             }
@@ -263,7 +269,7 @@ impl Combiner {
             let LeafQueue { operations, failed_attempt, watermark, .. } = queue;
             *failed_attempt = None;
             self.queues.sort_applicable(guard, operations);
-            let layers = (&*self.committer.responder, &*self.structure.locks.order);
+            let layers = (&*self.committer.responder, &*self.structure.locks, &*self.queues);
             let mut later = watermark.take_later_operations(layers, guard, operations);
             let reachable_count =
                 HotRange::count_reachable(state, operations, Operation::get_probe);
@@ -316,7 +322,7 @@ impl Combiner {
     async fn finish_commit(
         &self,
         mut guard: Guard,
-        posted: Result<(Batch, PostedCommit), BatchError>,
+        posted: Result<(Answers, PostedCommit), BatchError>,
         turn: Turn,
     ) {
         let state = guard.get_state().clone();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 
 use super::queues::{LeafQueue, LeafQueues};
-use crate::admission::MIN_CONTENDING_WORKERS;
+use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::context::{Context, deref_to_context};
 use crate::key::OPEN_RANGE_POSITION;
 use crate::locks::{Guard, NodeLockState};
@@ -22,12 +22,17 @@ const MAX_HEADER_RETRIES: u8 = 4;
 /// A worker keeps at most this many leaves in this time on the guess that others need them. With thousands of quiet
 /// tails, those locks would be what later attempts find, and so would confirm the guess (journal/quiet-tails.md).
 const MAX_GUESSES: (u32, Duration) = (32, Duration::from_millis(250));
+/// The workers contend for every tail for about this many times the lock cache time after their writes have begun.
+const START_CACHE_TIMES: u32 = 8;
 
 pub(super) struct ContentionPredictor {
     context: Rc<Context>,
+    admission: Rc<Admission>,
     queues: Rc<LeafQueues>,
     /// The moving share of the first attempts on a lock that have found it taken.
     busy_share: Cell<f32>,
+    /// When those attempts have begun after a pause, and the time of the latest.
+    attempt_times: Cell<Option<[Timestamp; 2]>>,
     /// The leaves that have been kept on a guess since this time.
     guesses: Cell<(u32, Timestamp)>,
 }
@@ -35,18 +40,45 @@ pub(super) struct ContentionPredictor {
 deref_to_context!(ContentionPredictor);
 
 impl ContentionPredictor {
-    pub(super) fn new(context: Rc<Context>, queues: Rc<LeafQueues>) -> Self {
-        Self { context, queues, busy_share: Cell::new(1.0), guesses: Cell::default() }
+    pub(super) fn new(
+        context: Rc<Context>,
+        admission: Rc<Admission>,
+        queues: Rc<LeafQueues>,
+    ) -> Self {
+        let (attempt_times, guesses) = Default::default();
+        Self { context, admission, queues, busy_share: Cell::new(1.0), attempt_times, guesses }
     }
 
     #[inline]
     pub(super) fn record_first_attempt(&self, is_busy: bool) {
         self.busy_share.update(|share| share + (f32::from(is_busy) - share) * BUSY_SHARE_WEIGHT);
+        self.attempt_times.set(Some([self.get_start_time(), self.fabric.get_time()]));
+    }
+
+    #[inline]
+    fn get_start_duration(&self) -> Duration {
+        self.admission.get_lock_cache_time() * START_CACHE_TIMES
+    }
+
+    /// Returns when the first attempts on locks have begun, which is now after a pause.
+    #[inline]
+    fn get_start_time(&self) -> Timestamp {
+        let now = self.fabric.get_time();
+        let is_recent = |times: &[Timestamp; 2]| now < times[1] + self.get_start_duration();
+        self.attempt_times.get().filter(is_recent).map_or(now, |[started_at, _]| started_at)
+    }
+
+    /// Returns whether all workers are probably trying the same tails, whose holders they do not know yet. Later
+    /// attempts are mostly on quiet tails, however many of those are locked (journal/quiet-tails.md).
+    #[inline]
+    pub(super) fn expects_race_for_tails(&self) -> bool {
+        self.expects_busy_lock()
+            && self.fabric.get_time() < self.get_start_time() + self.get_start_duration()
     }
 
     /// Returns whether a first attempt on a lock should expect to fail.
     #[inline]
-    pub(super) fn expects_busy_lock(&self) -> bool {
+    fn expects_busy_lock(&self) -> bool {
         self.busy_share.get() >= MIN_BUSY_SHARE
     }
 
@@ -91,6 +123,7 @@ impl ContentionPredictor {
         !state.is_held_leaf()
             && self.session.get_primary_index(state.pointer.node)
                 != self.session.directory.get_own_home()
+            && self.expects_race_for_tails()
             && self.expects_contended_tail(state)
             && !self
                 .queues

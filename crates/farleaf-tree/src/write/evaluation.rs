@@ -7,13 +7,13 @@ use farleaf_pool::NoWritableNode;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::answers::{Answers, ResultCode};
 use super::batch::BatchCommitter;
 use super::large_values::{LargeValues, Reference};
 use super::mutation::{Outcome, apply_mutation, compute_effect};
-use super::results::ResultTable;
 use crate::action::Action;
 use crate::delegation::is_overwrite;
-use crate::entries::{Edit, Effect, StoredValue};
+use crate::entries::{Edit, StoredValue};
 use crate::format::block::encode_excerpt;
 use crate::format::cursor::BlockCursor;
 use crate::format::fill::count_freed_bytes;
@@ -25,6 +25,8 @@ use crate::structure::OverflowChanges;
 
 /// A batch of up to this many operations is evaluated without an allocation for its edits.
 const INLINE_COUNT: usize = 16;
+/// The message and the stamp of an operation start to load this many operations before its turn.
+const PREFETCH_DISTANCE: usize = 12;
 
 /// What the applied writes of a batch do to its leaf.
 #[derive(Default)]
@@ -53,7 +55,7 @@ pub(super) struct Evaluation<'a> {
     pub(super) edits: SmallVec<[Edit<'a>; INLINE_COUNT]>,
     pub(super) changes: LeafChanges,
     pub(super) regrouping: Regrouping,
-    pub(super) results: ResultTable,
+    pub(super) answers: Answers,
     /// By the slot of a sender, the length of the previous values in its answers.
     answer_lengths: FxHashMap<u32, usize>,
 }
@@ -108,47 +110,80 @@ impl BatchCommitter {
     ) {
         evaluation.regrouping.stamp = self.structure.locks.order.get_stamp();
         evaluation.edits.reserve(operations.len());
-        let mut has_block_read = false;
-        for operation in operations {
+        evaluation.answers = Answers::for_operations(operations.len());
+        let prefetch_operation = |operation: &Operation| {
             self.structure.locks.order.prefetch_stamp(operation.bucket.into());
-            has_block_read |= operation.header.is_block_read();
-        }
-        if has_block_read {
+            operation.prefetch_message();
+        };
+        operations.iter().take(PREFETCH_DISTANCE).for_each(prefetch_operation);
+        if operations.iter().any(|it| it.header.is_block_read()) {
             self.prepare_block_reads(guard, operations);
         }
         let (guard, mut cursor) = (&*guard, BlockCursor::new(guard.get_image()));
         for (index, operation) in operations.iter().enumerate() {
-            let (key, action) = (operation.get_key(), operation.get_action());
-            if let Action::Read { probe, .. } = action {
-                // The leaf covers the probe before its commit. A split may move it out of the next
-                // image, and a reader that followed it there could be moved on for ever.
-                let block = encode_excerpt(self.session.get_checksum_key(), &guard.node, probe);
-                evaluation.results.set_result(operation, OperationResult::Block(block));
-                continue;
-            }
-            let edits = &evaluation.edits;
-            let previous = edits.last().filter(|edit| compare_keys(edit.key, key).is_eq()).copied();
-            let stored = previous.map_or_else(|| cursor.find_value(key), |edit| edit.value);
-            let current = stored.map(|it| match it.is_overflow() && operation.header.reads_value {
-                true => &large_values[it.bytes][..],
-                false => it.bytes,
-            });
-            let Action::Write(write) = action else {
-                let result = match stored.is_some_and(StoredValue::is_envelope) {
-                    true => OperationResult::Rejected(Rejection::Blocked),
-                    false => self.read_value(operation, current, evaluation),
-                };
-                evaluation.results.set_result(operation, result);
-                continue;
+            operations.get(index + PREFETCH_DISTANCE).map(prefetch_operation);
+            let (key, edits) = (operation.get_key(), &evaluation.edits);
+            let previous = edits.last().filter(|edit| compare_keys(edit.key, key).is_eq());
+            let (has_previous, edit_count) = (previous.is_some(), edits.len());
+            let stored = match previous {
+                Some(edit) => edit.value,
+                // The key of a read of a block may be the high fence.
+                None if operation.header.is_block_read() => None,
+                None => cursor.find_value(key),
             };
-            let (edit_count, reference) = (edits.len(), references.get(index).unwrap_or(&None));
-            let candidate =
-                Candidate { index, operation, write, stored, current, reference, arena };
-            self.evaluate_write(guard, candidate, evaluation);
-            if previous.is_some() && evaluation.edits.len() > edit_count {
+            let reference = references.get(index).unwrap_or(&None);
+            match operation.get_insert() {
+                // These constants remove most branches from this instance of the function.
+                Some(write) if stored.is_none() && reference.is_none() => {
+                    let (stored, current, reference) = (None, None, &None);
+                    let candidate =
+                        Candidate { index, operation, write, stored, current, reference, arena };
+                    self.evaluate_write(guard, candidate, evaluation);
+                }
+                _ => {
+                    let values = (stored, reference, large_values);
+                    self.evaluate_operation(guard, (index, operation), values, arena, evaluation)
+                }
+            }
+            if has_previous && evaluation.edits.len() > edit_count {
                 evaluation.edits.swap_remove(edit_count - 1);
             }
         }
+    }
+
+    /// Evaluates any `operation`, which is at `index` of its batch and whose key has the value `stored`.
+    #[inline(never)]
+    fn evaluate_operation<'a>(
+        &self,
+        guard: &Guard,
+        (index, operation): (usize, &'a Operation),
+        (stored, reference, large_values): (Option<StoredValue<'_>>, &'a Reference, &LargeValues),
+        arena: &'a Bump,
+        evaluation: &mut Evaluation<'a>,
+    ) {
+        let current = stored.map(|it| match it.is_overflow() && operation.header.reads_value {
+            true => &large_values[it.bytes][..],
+            false => it.bytes,
+        });
+        let result = match operation.get_action() {
+            Action::Write(write) => {
+                let candidate =
+                    Candidate { index, operation, write, stored, current, reference, arena };
+                return self.evaluate_write(guard, candidate, evaluation);
+            }
+            // The leaf covers the probe before its commit. A split may move it out of the next
+            // image, and a reader that followed it there could be moved on for ever.
+            Action::Read { probe, .. } => OperationResult::Block(encode_excerpt(
+                self.session.get_checksum_key(),
+                &guard.node,
+                probe,
+            )),
+            Action::ReadValue(_) if stored.is_some_and(StoredValue::is_envelope) => {
+                OperationResult::Rejected(Rejection::Blocked)
+            }
+            Action::ReadValue(_) => self.read_value(operation, current, evaluation),
+        };
+        evaluation.answers.add_result(operation, result);
     }
 
     /// Prepares the reads of blocks among `operations`. They take effect before all writes of the batch.
@@ -199,40 +234,42 @@ impl BatchCommitter {
                 || self.fabric.has_bug(SeededBug("apply-without-echo"))
         });
         let is_envelope = stored.is_some_and(StoredValue::is_envelope);
-        let (mut effect, outcome) = compute_effect(&write, current, is_envelope, arena);
-        let (results, applied) = (&mut evaluation.results, effect.is_applied());
-        match outcome {
-            Outcome::Checked if !write.return_previous || current.is_none() => {
-                results.set_flags(operation, applied, current.is_some())
-            }
-            _ => results.set_result(operation, outcome.create_result(&write, current, applied)),
-        }
+        let (effect, outcome) = compute_effect(&write, current, is_envelope, arena);
+        let discard_value =
+            || reference.iter().flatten().for_each(|it| self.structure.overflow.discard_value(it));
         // A write whose condition fails is a read. The echo of a slow sender may never be current.
         if (!is_current || (!operation.was_parked.get() && self.parked.is_blocked(bucket)))
             && (effect.is_applied() || operation.get_slow_delay().is_none())
         {
-            effect = Effect::None;
             let may_be_superseded = self.defer_write(guard, operation) && stored.is_some();
             evaluation.regrouping.parked.push((index, bucket, may_be_superseded));
+            return discard_value();
         } else if let Some((remote, value)) = remote.zip(current)
             && write.return_previous
             && !self.admit_answer(&remote.sender, value, evaluation)
         {
-            effect = Effect::None;
-            evaluation.results.set_result(operation, OperationResult::Declined(Redirect::Retry));
+            evaluation.answers.add_result(operation, OperationResult::Declined(Redirect::Retry));
+            return discard_value();
         }
-        if !effect.is_applied() {
-            reference.iter().flatten().for_each(|it| self.structure.overflow.discard_value(it));
-            return;
-        }
+        let (answers, applied) = (&mut evaluation.answers, effect.is_applied());
         let value = match reference {
-            None => (effect.get_value())
-                .map(|bytes| StoredValue { bytes, is_reference: write.stores_envelope() }),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
-            Some(Err(NoWritableNode)) => {
-                return evaluation.results.set_result(operation, self.structure.create_refusal());
+            Some(Err(NoWritableNode)) if applied => {
+                return answers.add_result(operation, self.structure.create_refusal());
             }
+            _ => (effect.get_value())
+                .map(|bytes| StoredValue { bytes, is_reference: write.stores_envelope() }),
         };
+        let code = match outcome {
+            Outcome::Checked if !write.return_previous || current.is_none() => {
+                ResultCode::from_flags(applied, current.is_some())
+            }
+            _ => answers.store_result(outcome.create_result(&write, current, applied)),
+        };
+        answers.add_answer(operation, code);
+        if !applied {
+            return discard_value();
+        }
         if let Some(stored) = stored
             && !self.parked.slow_puts.is_empty()
             && !write.needs_value()
@@ -276,7 +313,7 @@ impl BatchCommitter {
             let write = put.get_write().expect("a put is a write");
             let current = Some(previous.take().unwrap_or_default());
             let (_, result) = apply_mutation(&write, current, false, &Bump::new());
-            evaluation.results.set_result(&put, result);
+            evaluation.answers.add_result(&put, result);
             evaluation.regrouping.superseded.push(put);
         }
     }

@@ -10,6 +10,7 @@ use futures::future::join;
 
 use super::contention::ContentionPredictor;
 use super::queues::{LeafQueue, LeafQueues};
+use super::sorting::sort_operations;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, Destination, Responder};
 use crate::format::view::View;
@@ -254,7 +255,10 @@ impl LeafLocker {
         link: Option<LeftLink>,
     ) {
         let (mut misrouted, mut waiting) = (Vec::new(), Vec::new());
-        for operation in self.queues.take_operations(state) {
+        // The window of the holder may take only the first, which must not be ahead of the others.
+        let mut operations = self.queues.take_operations(state);
+        sort_operations(&mut operations);
+        for operation in operations {
             let probe = operation.get_probe();
             let holder = holder.filter(|_| !operation.is_direct.get());
             // The holder of a leaf usually holds the leaves that it has just split off, too. A read

@@ -16,10 +16,11 @@
 //! | `watermark` | How far a tail may advance while its senders have a backlog |
 //! | `locking`, `contention` | Locking a leaf or finding its holder, and predicting which it will be |
 //! | `lookahead` | Locking the leaves that ascending writes will reach next |
-//! | `large_values`, `evaluation`, `mutation`, `results` | The results and the changes of a batch |
+//! | `large_values`, `evaluation`, `mutation`, `answers` | The results and the changes of a batch |
 //! | `batch`, `pipeline`, `refusals` | Its commit and its answers, their waits for replies, and its operations in a full pool |
-//! | `block` | Single writes to leaves that nobody holds |
+//! | `block`, `slot_margins` | Single writes to leaves that nobody holds, and how much of a leaf they read |
 
+mod answers;
 mod batch;
 mod block;
 mod combiner;
@@ -34,9 +35,9 @@ mod pipeline;
 mod queues;
 mod refusals;
 mod rerouting;
-mod results;
 mod router;
 mod serving;
+mod slot_margins;
 mod sorting;
 mod watermark;
 

@@ -11,6 +11,7 @@ use std::task::Context;
 use farleaf_fabric::Ticket;
 use farleaf_pool::PendingCommit;
 
+use super::answers::Answers;
 use super::batch::{Batch, BatchCommitter};
 use super::combiner::Turn;
 use crate::format::image::Difference;
@@ -24,7 +25,7 @@ struct Replicating {
     guard: Guard,
     difference: Difference,
     commit: PendingCommit,
-    batch: Batch,
+    answers: Answers,
     turn: Turn,
 }
 
@@ -32,7 +33,7 @@ struct Replicating {
 struct MemberQueues {
     replicating: RefCell<VecDeque<Replicating>>,
     /// Each has the write that publishes it.
-    publishing: RefCell<VecDeque<(Ticket, Batch)>>,
+    publishing: RefCell<VecDeque<(Ticket, Answers)>>,
 }
 
 pub(super) struct CommitPipeline(Vec<MemberQueues>);
@@ -58,7 +59,8 @@ impl CommitPipeline {
         let commit =
             committer.structure.replicate_difference(target, &mut difference, prerequisite);
         let backup = committer.session.get_backup_index(guard.get_state().pointer.node);
-        let replicating = Replicating { guard, difference, commit, batch, turn };
+        let replicating =
+            Replicating { guard, difference, commit, answers: batch.into_answers(), turn };
         self.0[backup].replicating.borrow_mut().push_back(replicating);
     }
 
@@ -76,16 +78,16 @@ impl CommitPipeline {
                 if let Some(later) = queue.get(PREFETCH_DISTANCE) {
                     later.guard.prefetch_node();
                 }
-                let Replicating { guard, difference, commit, mut batch, turn } = next;
+                let Replicating { guard, difference, commit, mut answers, turn } = next;
                 let target = committer.structure.get_commit_target(&guard);
                 let publication =
                     committer.structure.publish_difference(target, &difference, commit);
                 let state = guard.get_state().clone();
-                committer.record_publication(&state, &mut batch, true, FRAME_COUNT);
+                committer.record_publication(&state, &mut answers, true, FRAME_COUNT);
                 drop(guard);
-                if !batch.is_answered() {
+                if !answers.is_empty() {
                     let primary = committer.session.get_primary_index(state.pointer.node);
-                    self.0[primary].publishing.borrow_mut().push_back((publication, batch));
+                    self.0[primary].publishing.borrow_mut().push_back((publication, answers));
                 }
                 end_turn(state, turn);
             }
@@ -96,10 +98,10 @@ impl CommitPipeline {
     pub(super) fn answer_commits(&self, committer: &BatchCommitter, context: &mut Context<'_>) {
         for MemberQueues { publishing, .. } in &self.0 {
             let mut queue = publishing.borrow_mut();
-            while let Some((_, batch)) = queue.pop_front_if(|(write, _)| {
+            while let Some((_, answers)) = queue.pop_front_if(|(write, _)| {
                 write.poll_completion(context) && write.get_data().is_some()
             }) {
-                committer.deliver_results(batch);
+                answers.deliver_results(&committer.responder);
             }
         }
     }

@@ -12,7 +12,7 @@ use super::sorting::sort_operations;
 use super::watermark::Watermark;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::Responder;
-use crate::locks::{Guard, LockTable, NodeLockState};
+use crate::locks::{Guard, HotRange, LockTable, NodeLockState};
 use crate::operation::{Operation, Origin, Redirect};
 use crate::routes::LeftLink;
 
@@ -57,7 +57,11 @@ impl LeafQueues {
     ) -> bool {
         let is_new = !state.is_reserved.get();
         self.locks.set_reserved(state, true);
-        self.queues.borrow_mut().entry(state.pointer).or_default().operations.extend(operations);
+        let mut queues = self.queues.borrow_mut();
+        let queue = &mut queues.entry(state.pointer).or_default().operations;
+        let earlier_count = queue.len();
+        queue.extend(operations);
+        HotRange::record_arrivals(state, &queue[earlier_count..], self.fabric.get_time());
         is_new
     }
 

@@ -3,13 +3,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::Purpose;
+use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::layout::Pointer;
+use farleaf_pool::{get_lock_holder, wait_for_reply};
+use futures::future::join_all;
 
 use super::router::{MAX_RETRY_COUNT, Writer};
 use crate::format::node::Route;
+use crate::key::Probe;
 use crate::operation::{Operation, OperationResult, Redirect, RetryCause, complete_request};
 use crate::pending::RequestId;
+use crate::request::Bytes;
 use crate::routes::LeftLink;
 
 /// After this many retries an operation stops trusting the cache.
@@ -79,8 +83,22 @@ impl Writer {
         loop {
             self.session.sleep_coarsely(REVISIT_INTERVAL).await;
             self.combiner.queues.prune_queues();
-            self.delegator.forget_stalled_holders();
+            let hints = self.delegator.list_stalled_hints();
+            self.spawner.spawn(Purpose::Lock.instrument(self.clone().check_hints(hints)));
         }
+    }
+
+    /// Forgets those of `hints` whose last leaf is not locked by their holder. A stalled holder that is slow or has a
+    /// broken route may have unlocked its leaves long before its answers arrive. The writes of one that has ended
+    /// leave together with those that it has not consumed, which are older.
+    async fn check_hints(self: Rc<Self>, hints: Vec<(Bytes, LeaseId)>) {
+        let checks = hints.into_iter().map(async |(high, holder)| {
+            let route = self.structure.routes.find_route(Probe::below(&high), &mut 0).await;
+            let word = wait_for_reply(self.session.read_lock_word(route.child.pointer.node)).await;
+            let is_held = get_lock_holder(word.get_word(0)) == Some(holder);
+            (self.session.directory.check_live(holder).await && !is_held).then_some((high, holder))
+        });
+        self.delegator.forget_hints(join_all(checks).await.into_iter().flatten());
     }
 
     pub(super) async fn reroute_misrouted(self: Rc<Self>) {

@@ -7,16 +7,18 @@ use std::task;
 use farleaf_fabric::{Notify, Purpose};
 use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
+use smallvec::SmallVec;
 
 use super::batch::BatchCommitter;
 use super::block::BlockWriter;
 use super::combiner::Combiner;
 use crate::context::{Context, deref_to_context};
-use crate::delegation::{Delegator, Destination, ParkedWrites, Responder, WithheldWrites};
+use crate::delegation::{Delegator, ParkedWrites, Responder, WithheldWrites};
 use crate::key::Probe;
 use crate::locks::{LockTable, NodeLockState};
 use crate::operation::{Operation, Redirect, Sender};
 use crate::pending::RequestId;
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::Span;
 use crate::structure::Structure;
 
@@ -87,27 +89,46 @@ impl Writer {
         // If this worker holds a leaf after all, the answer corrects the hint.
         let holders =
             self.worker.pending.with_write_keys(ids, |probes| self.delegator.find_holders(probes));
-        ids.iter().zip(holders).for_each(|(&id, holder)| self.start_write(id, holder));
+        let (mut held_ids, mut leaves) =
+            (SmallVec::<[_; PREFETCH_GROUP]>::new(), SmallVec::<[_; PREFETCH_GROUP]>::new());
+        for (&id, holder) in ids.iter().zip(holders) {
+            if let Some(holder) = holder {
+                self.delegator.send_request(holder, id);
+                // The holder may make this worker its successor.
+                self.inbox.expect_contention();
+            } else if let Some(state) = self.start_unless_held(id, leaves.last()) {
+                held_ids.push(id);
+                leaves.push(state);
+            }
+        }
+        let mut leaves = leaves.iter();
+        Operation::visit_requests(self, &held_ids, &self.locks.order, |operation| {
+            self.route_to_leaf(leaves.next().expect("each write has a leaf"), operation)
+        });
         self.start_block_writes();
     }
 
+    /// Starts the write `id`, whose holder is unknown, or else returns its leaf if this worker holds that. It is often
+    /// the `previous` leaf.
     #[inline]
-    fn start_write(self: &Rc<Self>, id: RequestId, holder: Option<Destination>) {
-        let Some(write) = self.worker.pending.get_write(id) else { return };
-        if holder.is_none()
-            && self.block_writer.accepts_write(write.to_ref())
-            && self.locks.find_held_leaf(Probe::at(&write.key)).is_none()
-        {
-            return self.block_writer.enqueue_write(id);
+    fn start_unless_held(
+        self: &Rc<Self>,
+        id: RequestId,
+        previous: Option<&Rc<NodeLockState>>,
+    ) -> Option<Rc<NodeLockState>> {
+        let write = self.worker.pending.get_write(id)?;
+        let probe = Probe::at(&write.key);
+        let previous = previous.filter(|state| state.covers(probe)).cloned();
+        if let Some(state) = previous.or_else(|| self.locks.find_held_leaf(probe)) {
+            return Some(state);
         }
+        let is_block_write = self.block_writer.accepts_write(write.to_ref());
         drop(write);
-        if let Some(holder) = holder {
-            self.delegator.send_request(holder, id);
-            // The holder may make this worker its successor.
-            self.inbox.expect_contention();
-        } else {
-            self.route_request(id);
+        match is_block_write {
+            true => self.block_writer.enqueue_write(id),
+            false => self.route_request(id),
         }
+        None
     }
 
     /// Starts the withheld writes whose holders have room, for as long as `can_start` holds.
@@ -204,6 +225,8 @@ impl Writer {
             (None, None) => return Some(operation),
             (Some(_), _)
                 if operation.is_redirected()
+                    // Its leaf was not kept until the echo, and each new lock would need another one.
+                    && (!operation.was_parked.get() || operation.get_slow_delay().is_some())
                     && self.may_hold_leaves()
                     && !self.delegator.is_handed_off(probe) =>
             {
@@ -281,7 +304,11 @@ impl Writer {
                 .decline_operation(operation, redirect.flatten().unwrap_or(Redirect::Lock));
             return self.locks.release_if_unused(state);
         }
-        if !operation.is_remote() && operation.is_write() {
+        if operation.is_remote() {
+            state
+                .was_handed_over
+                .update(|it| it || (!state.is_held_leaf() && operation.is_redirected()));
+        } else if operation.is_write() {
             let mut local_writes = self.local_writes.borrow_mut();
             if !self.combiner.queues.admit_local_write(state, local_writes.is_empty()) {
                 self.fabric.count_event("write_withheld");

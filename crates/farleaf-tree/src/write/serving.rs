@@ -2,11 +2,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use super::router::Writer;
 use super::sorting::sort_operations;
 use crate::delegation::RemoteRequest;
+use crate::locks::NodeLockState;
 use crate::operation::Operation;
+
+/// The cycle is shorter than a pace if the senders would otherwise have more requests in it. They skip their own pace
+/// then, and the frames of a cycle cost little beside so many.
+const MAX_REQUESTS_PER_CYCLE: u32 = 192;
+/// The operations of a leaf that probably has this many of one poll are routed without a sort.
+const MIN_UNSORTED_COUNT: usize = 64;
+/// That is the case if it has this many of some evenly spaced samples.
+const SAMPLE_COUNTS: [usize; 2] = [5, 8];
 
 impl Writer {
     /// Reads no further request, and waits until those that were read have been routed.
@@ -16,13 +26,19 @@ impl Writer {
     }
 
     pub(super) async fn serve_requests(self: Rc<Self>) {
+        let (mut max_cycle, mut polled_at) = (Duration::MAX, self.fabric.get_time());
         loop {
-            self.inbox.wait_for_next_poll(self.structure.admission.get_commit_cycle()).await;
+            let cycle = self.structure.admission.get_commit_cycle().min(max_cycle);
+            self.inbox.wait_for_next_poll(cycle).await;
             if self.is_stopped.get() {
                 return;
             }
             self.is_polling.set(true);
-            self.receive_requests().await;
+            let now = self.fabric.get_time();
+            let interval = now - std::mem::replace(&mut polled_at, now);
+            let count = self.receive_requests().await as u32;
+            max_cycle =
+                (interval * MAX_REQUESTS_PER_CYCLE).checked_div(count).unwrap_or(Duration::MAX);
             for operation in self.combiner.committer.parked.take_released() {
                 self.route_operation(operation);
             }
@@ -32,14 +48,16 @@ impl Writer {
         }
     }
 
-    async fn receive_requests(self: &Rc<Self>) {
+    /// Returns the mean number of operations that a sender has sent.
+    async fn receive_requests(self: &Rc<Self>) -> u64 {
         let (arrivals, releases) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
         let handle = |request: RemoteRequest<'_>| match request {
             RemoteRequest::Release(pointer) => releases.borrow_mut().push(pointer),
             RemoteRequest::RangeQuery(sender, key) => self.answer_range_query(sender, key),
         };
-        let byte_count = Cell::new(0);
+        let (byte_count, sender_count) = (Cell::new(0), Cell::new(0));
         let consume = |slot, lease, bytes: &[u8]| {
+            sender_count.update(|count| count + 1);
             byte_count.update(|count| count + bytes.len() as u64);
             self.responder.decode_requests((slot, lease, bytes), &mut arrivals.borrow_mut(), handle)
         };
@@ -57,10 +75,15 @@ impl Writer {
             (operation_count, frame_count) = (operation_count + route_requests(), 2);
         }
         self.update_statistics(|it| it.delegated_frames += frame_count * operation_count);
+        operation_count / sender_count.get().max(1)
     }
 
     /// Routes the `operations` of all senders in the order of their keys, with one search for each held leaf.
     fn route_arrivals(self: &Rc<Self>, mut operations: Vec<Operation>) {
+        if let Some(state) = self.find_busiest_leaf(&operations) {
+            let others = operations.extract_if(.., |it| !state.covers(it.get_probe())).collect();
+            self.combiner.enqueue_operations(&state, std::mem::replace(&mut operations, others));
+        }
         sort_operations(&mut operations);
         let mut operations = operations.into_iter();
         while let Some(first) = operations.next() {
@@ -76,5 +99,18 @@ impl Writer {
                 None => self.route_operation(first),
             }
         }
+    }
+
+    /// Returns the held leaf that covers most of `operations`, if they are many. Its commit sorts them anyway.
+    fn find_busiest_leaf(&self, operations: &[Operation]) -> Option<Rc<NodeLockState>> {
+        (operations.len() >= MIN_UNSORTED_COUNT).then_some(())?;
+        let [min_count, sample_count] = SAMPLE_COUNTS;
+        let samples = (0..sample_count)
+            .map(|index| operations[(index + 1) * operations.len() / sample_count - 1].get_probe());
+        let mut leaves = samples.clone().take(2).filter_map(|it| self.locks.find_held_leaf(it));
+        leaves.find(|state| {
+            samples.clone().filter(|&probe| state.covers(probe)).count() >= min_count
+                && self.accepts_remote_writes(state)
+        })
     }
 }

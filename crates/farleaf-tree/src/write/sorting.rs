@@ -9,6 +9,13 @@ use crate::operation::Operation;
 const INLINE_COUNT: usize = 32;
 /// Up to this many operations whose words tie are sorted by their whole keys.
 const MAX_COMPARED_COUNT: usize = 4;
+/// The words may start with this many bytes of the prefix that all keys share.
+const SPARE_BYTES: usize = 1;
+const PREFETCH_DISTANCE: usize = 24;
+/// This many numbers are distributed over buckets, which takes about as long as merging four runs of them.
+const MIN_DISTRIBUTED_COUNT: usize = 96;
+/// An insertion sort finishes that if an average number follows at most this many others into its bucket.
+const MAX_MEAN_RANK: usize = 4;
 
 /// Sorts `operations` by key. Those of one key keep their order, except that the ones that were parked come first.
 #[inline]
@@ -21,11 +28,62 @@ pub(super) fn sort_operations(operations: &mut Vec<Operation>) {
     sorter.sort_words(&mut words);
     let index_mask = sorter.index_mask;
     let indexes = words.iter().map(|word| (word & index_mask) as usize);
-    if !indexes.clone().is_sorted() {
-        let mut unsorted: Vec<_> = std::mem::take(operations).into_iter().map(Some).collect();
-        *operations =
-            indexes.map(|it| unsorted[it].take().expect("each index occurs once")).collect();
+    if indexes.clone().is_sorted() {
+        return;
     }
+    let (mut unsorted, count) = (Vec::with_capacity(operations.capacity()), operations.len());
+    std::mem::swap(operations, &mut unsorted);
+    #[expect(unsafe_code, reason = "a list of options would take two more passes")]
+    // SAFETY: The sorter only reorders the words and keeps their indexes, so `indexes` has each one below `count`
+    // once. Each operation is thus moved once, and `unsorted` no longer drops it.
+    unsafe {
+        unsorted.set_len(0);
+        operations.extend(indexes.map(|index| {
+            debug_assert!(index < count);
+            unsorted.as_ptr().add(index).read()
+        }));
+    }
+}
+
+/// Sorts `numbers`. Those of a run of keys are spread evenly, so their high bits nearly determine their order.
+fn sort_numbers(numbers: &mut [u64]) {
+    if numbers.len() < MIN_DISTRIBUTED_COUNT || numbers.is_sorted() {
+        // The stable sort merges ascending runs, such as the requests of one sender or one poll.
+        return numbers.sort();
+    }
+    let (min, max) =
+        numbers.iter().fold((u64::MAX, 0), |(min, max), &it| (min.min(it), max.max(it)));
+    let shift = (max - min).ilog2().saturating_sub(numbers.len().ilog2());
+    let get_bucket = |number: u64| ((number - min) >> shift) as usize;
+    let (mut starts, mut rank_sum) = (vec![0_u32; get_bucket(max) + 1], 0);
+    for &number in &*numbers {
+        rank_sum += starts[get_bucket(number)] as usize;
+        starts[get_bucket(number)] += 1;
+    }
+    if rank_sum > MAX_MEAN_RANK * numbers.len() {
+        return numbers.sort();
+    }
+    starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    let mut distributed = vec![0; numbers.len()];
+    for &number in &*numbers {
+        let start = &mut starts[get_bucket(number)];
+        distributed[*start as usize] = number;
+        *start += 1;
+    }
+    // The two highest numbers so far stay in registers, so only a number below both takes a branch.
+    let (mut lower, mut upper) =
+        (distributed[0].min(distributed[1]), distributed[0].max(distributed[1]));
+    for (end, &number) in distributed[2..].iter().enumerate() {
+        let lowest = lower.min(number);
+        (lower, upper) = (upper.min(lower.max(number)), upper.max(number));
+        let mut index = end;
+        while index > 0 && numbers[index - 1] > lowest {
+            numbers[index] = numbers[index - 1];
+            index -= 1;
+        }
+        numbers[index] = lowest;
+    }
+    *numbers.last_chunk_mut().expect("numbers has more than two") = [lower, upper];
 }
 
 /// Sorts one word per operation: the bits that follow the common prefix of the keys, and then its index.
@@ -40,18 +98,37 @@ impl Sorter<'_> {
         &self.operations[(word & self.index_mask) as usize]
     }
 
+    /// Stores the bits of each key after `skip_count` bytes in its word. Returns how many bytes all share with `first_key`.
+    #[inline]
+    fn load_coordinates(&self, words: &mut [u64], first_key: &[u8], skip_count: usize) -> usize {
+        let mut common_count = first_key.len();
+        for index in 0..words.len() {
+            if let Some(&later) = words.get(index + PREFETCH_DISTANCE) {
+                self.get_operation(later).prefetch_message();
+            }
+            let (word, key) = (words[index], self.get_operation(words[index]).get_key());
+            common_count = common_count.min(count_common_bytes(first_key, key));
+            words[index] =
+                get_coordinate(key, skip_count) & !self.index_mask | word & self.index_mask;
+        }
+        common_count
+    }
+
     /// Sorts `words`, whose indexes ascend. Those that tie, such as the keys of one depot among those of many,
     /// have a longer common prefix and are sorted again.
     fn sort_words(&self, words: &mut [u64]) {
-        let keys = words.iter().map(|&word| self.get_operation(word).get_key());
-        let first_key = self.get_operation(words[0]).get_key();
-        let skip_count = keys.map(|key| count_common_bytes(first_key, key)).min().unwrap_or(0);
-        for word in &mut *words {
-            let coordinate = get_coordinate(self.get_operation(*word).get_key(), skip_count);
-            *word = coordinate & !self.index_mask | *word & self.index_mask;
+        let get_key = |word| self.get_operation(word).get_key();
+        let (first_key, last_key) = (get_key(words[0]), get_key(words[words.len() - 1]));
+        // The prefix of all keys is usually about that of two, so one pass loads them.
+        let mut skip_count = count_common_bytes(first_key, last_key).saturating_sub(SPARE_BYTES);
+        loop {
+            let common_count = self.load_coordinates(words, first_key, skip_count);
+            if (skip_count..=skip_count + SPARE_BYTES).contains(&common_count) {
+                break;
+            }
+            skip_count = common_count;
         }
-        // The stable sort merges ascending runs, such as the requests of one sender or one poll.
-        words.sort();
+        sort_numbers(words);
         let count = words.len();
         for ties in words.chunk_by_mut(|left, right| left ^ right <= self.index_mask) {
             match ties.len() {
@@ -74,6 +151,20 @@ mod tests {
     use super::*;
     use crate::action::Action;
     use crate::operation::Origin;
+
+    #[test]
+    fn numbers_ascend_however_they_are_spread() {
+        for seed in 0..500 {
+            let mut random = Rng::with_seed(seed);
+            let (max, outlier_count) = (u64::MAX >> random.u32(..64), random.usize(..3));
+            let mut numbers: Vec<_> = (0..seed).map(|_| random.u64(..=max)).collect();
+            numbers.extend((0..outlier_count).map(|_| random.u64(..=max.saturating_mul(4))));
+            let mut expected = numbers.clone();
+            expected.sort();
+            sort_numbers(&mut numbers);
+            assert_eq!(numbers, expected, "seed {seed}");
+        }
+    }
 
     #[test]
     fn operations_ascend_by_key_and_keep_their_order_within_a_key() {

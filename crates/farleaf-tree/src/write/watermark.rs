@@ -1,47 +1,58 @@
 //! The merge of the backlogs of many senders in the order of their keys.
 //!
 //! A sender has a *backlog* while further writes wait at it, for its window or for admission. Those would be late if
-//! the tail passed them, and a late insert costs several times as much, so the backlog would grow. A tail therefore
-//! commits its queue only up to a *watermark*: the key at which the writes of too many such senders end. The senders
-//! that are ahead get no answers meanwhile, and those that are behind catch up (journal/holder-backlog.md).
+//! the tail passed them, and a late insert costs several times as much, so the backlog would grow. The leaves of a hot
+//! range therefore commit only up to a *watermark*: the key at which the writes of too many such senders end. The senders
+//! that are ahead get no answers meanwhile, and those that are behind catch up, also behind the tail
+//! (journal/holder-backlog.md, journal/backlog-order.md).
 //!
 //! Senders without a backlog are up to one pace apart, since each sends at its own time. The writes above the last one
 //! of any sender then miss one commit. They are the youngest, so the longest latency stays (journal/holder-cost.md).
 //!
-//! A new holder can apply no delegated write before it has an echo from its sender. The first senders to echo would take
-//! the tail past all the others, so it commits no write until nearly all have echoed (journal/tail-takeover.md).
+//! A new holder can apply no delegated write before it has an echo from its sender. The first senders would take the tail
+//! past all the others, so it commits no write until nearly all have arrived and echoed (journal/tail-takeover.md).
 
 use std::time::Duration;
 
 use farleaf_fabric::{SeededBug, Timestamp};
 use rustc_hash::FxHashSet;
 
+use super::queues::LeafQueues;
+use crate::admission::MIN_CONTENDING_WORKERS;
 use crate::delegation::Responder;
-use crate::locks::{Guard, HotRange, NodeLockState};
+use crate::format::forecast::Forecast;
+use crate::key::get_coordinate;
+use crate::locks::{
+    BacklogMerge, Guard, HotRange, LockTable, MergeLimits, NodeLockState, OUTLIER_DIVISOR,
+};
 use crate::operation::Operation;
 use crate::write_order::WriteOrder;
 
 /// A run without a forecast has a watermark from this many queued operations on, which fill about one leaf.
 const MIN_QUEUE_LENGTH: usize = 128;
-/// The tail passes one in this many senders, and at least one. They may have slow links or machines.
-const OUTLIER_DIVISOR: usize = 8;
 /// No write waits above a watermark for more than this share of the timeout, nor for a sender that is that late.
 const MAX_WAIT_SHARE: f32 = 0.4;
-/// The queue takes this many writes of its own worker, plus as many as were below its last watermark.
+/// The queue takes this many writes of its own worker, plus as many as were recently below its watermark.
 const MIN_LOCAL_COUNT: usize = 256;
+/// They are withheld again if it has more than this many.
+const MAX_LOCAL_COUNT: usize = 2048;
 /// The last write of a sender without a backlog tells its position only if it has queued this many.
 const MIN_SENDER_COUNT: usize = 8;
+/// A new holder has enough senders once its queue fills this many adjacent leaves of the forecast to `MIN_FILL`.
+const SAMPLE_LEAF_COUNT: usize = 3;
+const MIN_FILL: f64 = 0.75;
+/// It waits for them and their echoes for at most this long.
+const MAX_ARRIVAL_TIME: Duration = Duration::from_millis(250);
+/// In a new epoch, only a run of this speed waits at all.
+const MIN_AWAITING_LEAVES_PER_SECOND: f32 = 1000.0;
 
-/// The state of the queue of one tail.
+/// The state of the queue of one leaf.
 #[derive(Default)]
 pub(super) struct Watermark {
-    /// Since when the whole queue has been above the watermark.
-    waiting_since: Option<Timestamp>,
-    /// The ticks at the last two samples, which are half of the longest wait apart, and the time of the later.
-    ticks: [u64; 2],
-    sampled_at: Option<Timestamp>,
-    /// How many further writes of this worker the queue takes, while it has a watermark.
+    /// How many further writes of this worker the queue of a tail takes, while it waits for senders.
     local_room: Option<usize>,
+    /// A decaying maximum of those that were below the watermark.
+    local_count: usize,
     /// The operations with earlier stamps have been postponed by one commit already.
     postponed_tick: u64,
     /// The stamp at which a new holder has first asked for echoes.
@@ -53,47 +64,74 @@ impl Watermark {
     #[inline]
     pub(super) fn take_later_operations(
         &mut self,
-        (responder, order): (&Responder, &WriteOrder),
+        (responder, locks, queues): (&Responder, &LockTable, &LeafQueues),
         guard: &Guard,
         operations: &mut Vec<Operation>,
     ) -> Vec<Operation> {
-        let state = guard.get_state();
+        // No sender catches up before a planned change, which a waiting write would delay until it is forced.
+        if responder.is_draining.get() {
+            self.local_room = None;
+            return Vec::new();
+        }
+        let (state, now) = (guard.get_state(), responder.fabric.get_time());
         // The first insert of a holder takes the forecast of its predecessor out of the image.
-        let is_inherited = guard.get_image().forecast.is_some();
-        if is_inherited && self.request_echoes((responder, order), state, operations) {
+        let inherited = guard.get_image().forecast.as_ref();
+        if let Some(forecast) = inherited
+            && self.await_senders((responder, &locks.order), state, forecast, operations)
+        {
+            self.local_room = Some(0);
             return operations.extract_if(.., |it| it.is_write()).collect();
         }
         let range = state.hot_range.borrow();
-        let Some(range) = range.as_ref().filter(|range| {
-            range.tail == state.pointer
-                && (is_inherited || is_fast_run(range, operations))
-                && responder.has_any_backlog()
-                && !responder.fabric.has_bug(SeededBug("skip-watermark"))
-        }) else {
-            *self = Self { postponed_tick: self.postponed_tick, ..Self::default() };
-            return self.take_newest_operations(order, state, operations);
-        };
-        let (now, max_wait) =
-            (responder.fabric.get_time(), responder.worker.options.timeout.mul_f32(MAX_WAIT_SHARE));
-        if self.sampled_at.is_none_or(|time| now >= time + max_wait / 2) {
-            (self.ticks, self.sampled_at) = ([self.ticks[1], order.advance_tick()], Some(now));
+        let Some(range) = range.as_ref() else { return Vec::new() };
+        let (is_tail, mut merge) = (range.tail == state.pointer, range.merge.borrow_mut());
+        if is_tail {
+            if !responder.has_any_backlog() || responder.fabric.has_bug(SeededBug("skip-watermark"))
+            {
+                *merge = None;
+            } else if merge.is_none() && (inherited.is_some() || is_fast_run(range, operations)) {
+                merge.insert(Box::default()).record_writes(operations, now);
+            }
         }
-        let count = self.count_earlier_operations(responder, range, operations, max_wait);
-        let must_wait = |it: &mut Operation| it.is_write() && it.get_stamp() >= self.ticks[0];
-        let later: Vec<_> = operations.extract_if(count.., must_wait).collect();
-        let [earlier_count, later_count] = [&operations[..count], &later]
-            .map(|operations| operations.iter().filter(|it| !it.is_remote()).count());
-        self.local_room = Some((MIN_LOCAL_COUNT + earlier_count).saturating_sub(later_count));
+        let Some((merge, position)) = merge.as_deref_mut().zip(state.get_position(now)) else {
+            self.local_room = None;
+            return self.take_newest_operations(&locks.order, state, operations);
+        };
+        let max_wait = update_merge((responder, locks), range, merge);
+        let watermark = merge.get_watermark(now < position + max_wait);
+        let count = watermark.map_or(operations.len(), |watermark| {
+            operations.partition_point(|it| it.get_key() <= &watermark[..])
+        });
+        // A redirected write may have waited at the predecessor already.
+        let must_wait = |it: &mut Operation| {
+            it.is_write() && it.get_stamp() >= merge.ticks[2 * usize::from(it.is_redirected())]
+        };
+        let mut later: Vec<_> = operations.extract_if(count.., must_wait).collect();
+        if is_tail {
+            let [earlier_count, later_count] = [&operations[..count], &later]
+                .map(|operations| operations.iter().filter(|it| !it.is_remote()).count());
+            self.local_count = earlier_count.max(self.local_count / 8 * 7);
+            let window = MIN_LOCAL_COUNT + self.local_count;
+            self.local_room = Some(window.saturating_sub(later_count));
+            // The backlog with which this worker has taken the lock would otherwise reach the limit on its wait.
+            if later_count > MAX_LOCAL_COUNT.max(4 * window) {
+                let mut ranks = 0..;
+                let is_excess =
+                    |it: &mut Operation| !it.is_remote() && ranks.next() >= Some(window);
+                queues.add_misrouted(later.extract_if(.., is_excess).collect(), None);
+            }
+        }
         later
     }
 
     /// Asks the senders of `operations` for the echoes that the new holder of `state` needs. Returns whether too many
-    /// of those are missing.
+    /// of those are missing, or too many of the senders of `forecast`.
     #[cold]
-    fn request_echoes(
+    fn await_senders(
         &mut self,
         (responder, order): (&Responder, &WriteOrder),
         state: &NodeLockState,
+        forecast: &Forecast,
         operations: &[Operation],
     ) -> bool {
         let (mut slots, mut missing_count) = (FxHashSet::default(), 0);
@@ -107,7 +145,19 @@ impl Watermark {
         if !slots.is_empty() {
             state.hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(state.pointer));
         }
-        missing_count > slots.len() / OUTLIER_DIVISOR
+        let now = responder.fabric.get_time();
+        let is_resuming = now < responder.resuming_until.get();
+        // The writes of a new epoch have waited for long, and a slower holder has the time for late ones.
+        if is_resuming && forecast.leaves_per_second < MIN_AWAITING_LEAVES_PER_SECOND {
+            return false;
+        }
+        // The senders of a predecessor that has failed find the new holder one by one. Those of a new epoch know it.
+        let may_lack_senders = !state.was_handed_over.get()
+            && !is_resuming
+            && responder.session.directory.get_live_count() >= MIN_CONTENDING_WORKERS;
+        (missing_count > slots.len() / OUTLIER_DIVISOR
+            || (may_lack_senders && is_sparse(forecast, operations)))
+            && now < state.locked_at.get() + MAX_ARRIVAL_TIME
             && !responder.session.is_overdue(state.locked_at.get())
             && !responder.fabric.has_bug(SeededBug("commit-before-echoes"))
     }
@@ -129,7 +179,7 @@ impl Watermark {
         // By the slot of a sender, the number of its operations, and that of all up to its last one.
         let (mut senders, mut min_count) = (Vec::new(), 0);
         for (end, operation) in (1..).zip(&*operations) {
-            if let Some(slot) = operation.get_remote().map(|it| it.sender.slot as usize) {
+            if let Some(slot) = operation.get_sender_slot().map(|it| it as usize) {
                 senders.resize(senders.len().max(slot + 1), (0, 0));
                 senders[slot] = (senders[slot].0 + 1, end);
             }
@@ -145,48 +195,6 @@ impl Watermark {
         }
         self.postponed_tick = order.advance_tick();
         operations.split_off(count)
-    }
-
-    /// Returns how many of `operations` are below the watermark of `range`.
-    fn count_earlier_operations(
-        &mut self,
-        responder: &Responder,
-        range: &HotRange,
-        operations: &[Operation],
-        max_wait: Duration,
-    ) -> usize {
-        // For each sender with a backlog, the number of operations up to its last one. They descend.
-        let (mut ends, mut queued_slots) = (Vec::new(), FxHashSet::default());
-        for (index, operation) in operations.iter().enumerate().rev() {
-            if let Some(remote) = operation.get_remote()
-                && remote.sender.has_backlog.get()
-                && queued_slots.insert(remote.sender.slot)
-            {
-                ends.push(index + 1);
-            }
-        }
-        let now = responder.fabric.get_time();
-        let waiting_since = self.waiting_since.take().unwrap_or(now);
-        // The next writes of an absent sender are on their way, or go to the leaves behind the tail.
-        let (mut sender_count, mut absent_count, mut awaited_count) = (0, 0, 0);
-        for (slot, writer) in range.lag.borrow().list_senders(now) {
-            sender_count += 1;
-            if responder.has_backlog(slot)
-                && !queued_slots.contains(&slot)
-                && now < writer.position + max_wait
-            {
-                let is_overdue = responder.session.is_overdue(writer.written_at.max(waiting_since));
-                absent_count += 1;
-                awaited_count += usize::from(!is_overdue);
-            }
-        }
-        let outlier_count = (sender_count / OUTLIER_DIVISOR).max(1);
-        if awaited_count > outlier_count {
-            self.waiting_since = Some(waiting_since);
-            return 0;
-        }
-        let passed_count = outlier_count.checked_sub(absent_count);
-        passed_count.and_then(|count| ends.into_iter().nth_back(count)).unwrap_or(operations.len())
     }
 
     /// Returns whether the queue merges backlogs. Its next commit then waits for writes that follow the answers.
@@ -211,4 +219,39 @@ impl Watermark {
 fn is_fast_run(range: &HotRange, operations: &[Operation]) -> bool {
     (range.forecast_entry_count.get().is_some() || operations.len() >= MIN_QUEUE_LENGTH)
         && range.meter.borrow().last_insert_at != Timestamp::default()
+}
+
+/// Returns whether the sorted `operations` span several leaves of `forecast`, and would leave all of those sparse.
+fn is_sparse(forecast: &Forecast, operations: &[Operation]) -> bool {
+    let count_leaves = |run: &[Operation]| {
+        let get_position = |operation: &Operation| {
+            forecast
+                .get_position(get_coordinate(operation.get_key(), forecast.prefix_length.into()))
+        };
+        run.first().zip(run.last()).map_or(0.0, |(it, last)| get_position(last) - get_position(it))
+    };
+    let is_short = |run| count_leaves(run) <= SAMPLE_LEAF_COUNT as f64 / MIN_FILL;
+    let sample_length = SAMPLE_LEAF_COUNT * usize::from(forecast.leaf_entry_count.max(1));
+    !is_short(operations) && !operations.chunks_exact(sample_length).any(is_short)
+}
+
+/// Brings the `merge` of `range` up to date, and returns the longest wait of a write.
+#[inline]
+fn update_merge(
+    (responder, locks): (&Responder, &LockTable),
+    range: &HotRange,
+    merge: &mut BacklogMerge,
+) -> Duration {
+    let (now, max_lag) =
+        (responder.fabric.get_time(), responder.worker.options.timeout.mul_f32(MAX_WAIT_SHARE));
+    let limits = MergeLimits { overdue_time: responder.session.get_overdue_time(), max_lag };
+    if merge.update_watermarks(&range.lag.borrow(), limits, now) {
+        // The senders will reach the tail, even if none has a write for it yet.
+        locks.find_state(range.tail).inspect(|tail| locks.cache_lock(tail, Duration::ZERO));
+        if merge.sampled_at.is_none_or(|time| now >= time + max_lag / merge.ticks.len() as u32) {
+            (merge.ticks[0], merge.sampled_at) = (locks.order.advance_tick(), Some(now));
+            merge.ticks.rotate_left(1);
+        }
+    }
+    max_lag
 }

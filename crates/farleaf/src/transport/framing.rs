@@ -37,9 +37,9 @@ impl Framing {
                 };
                 (self.request, self.sent_length) = (request, 0);
                 if let Some(tls) = &mut stream.tls {
-                    let records = tls.encrypt(&self.request)?;
+                    tls.queue_plaintext(&self.request)?;
                     self.request.clear();
-                    self.request.extend_from_slice(&records);
+                    tls.write_records(&mut self.request)?;
                 }
             }
             match stream.socket.write(&self.request[self.sent_length..]) {

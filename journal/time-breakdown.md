@@ -1,0 +1,100 @@
+# Where the time of the main job goes
+
+## Question
+
+The [last run](cluster-latency.md#does-that-hold-at-the-full-size) on 200 compute machines missed its latency, and its traces show only the queues inside the workers. They do not show whether a machine computed, sent, or waited for its host,
+nor why the slow ones were slow. Only the full size has 200 senders for one holder and machines of unequal speed. So we run it again with the counters of the kernel on every machine, on 24 and on 12 memory machines.
+The second pool also repeats the one whose final scan was not valid.
+
+## The first table
+
+These are single runs of `55b4b4f` with LTO, the default settings and no redo log, on 3 billion entries. A compute machine has 2 cores and one worker, and a memory machine has 8 cores. A scan is a page of up to 50 entries.
+
+| | Load | Parcel mix: 15M per second for 60 s | Final scan |
+| --- | --- | --- | --- |
+| Time with 24 memory machines | 63.6 s | 64.3 s | 20.9 s |
+| Limit | 17 s for 201 GB | 17 s for 198 GB, or 55M per second | 9 s for 111 GB |
+| Half, 90% and all of the compute machines had finished | 48.8, 53.2 and 63.6 s | 64.1, 64.2 and 64.3 s | 13.9, 14.8 and 20.9 s |
+| Median and p99 of a request, and the limit | | Lookup: 18 and 122 ms, against 6. Scan: 23 and 164, against 6. **Insert: 70 and 6,488,** against 29. | |
+| A worker | Not measured | 44% busy, and otherwise waiting for the pace and for replies | Not measured |
+| A memory machine, in cores | 0.2 computing, 2.3 in the kernel and the tunnel, 1.0 taken by its host, no disk | 0.2, 2.0 and 1.0 | 0.15, 2.0 and 1.0 |
+| Its traffic | 166 MB/s in | 316 MB/s, from 46 to 539 | 299 MB/s out |
+| What a request waited for | | A read, of a mean of 26 ms: 14 for the pace and 6 for each round trip. An insert, of 520 ms: **377 at its sender for the window of its holder,** and 115 on its way. | |
+| Why the last were last | Their work was equal, and their processors were not slower. The memory machines were almost idle by then. | All waited for the holder of the largest depot. | As in the load |
+| The same with 12 memory machines, and 12M for 40 s | 100.5 s, against 34. Half had finished at 92.6. | 42.3 s, against 18. Lookup: 26 and 315 ms. Insert: 131 and 9,961 ms. | 35.8 s, against 18. Half had finished at 20.7. |
+
+**The limits** are those of the links. We count 500 MB/s for a memory machine, which most of the 12 exceeded under the parcel mix. A loaded entry takes 67 bytes, and a scanned one half of that. An operation of the mix needs at least 220 bytes:
+34 for a lookup, 34 for each of the 47 entries of a page, and 136 for an insert, which passes a mailbox and reaches two replicas. It took 514. A read needs one round trip, whose mean was 5.8 ms, and a delegated insert five.
+The waiting times are the mean lengths of the queues, divided by the rates.
+
+**The tail of the inserts is one range on one machine.**
+
+| Run | What the holder of the largest depot did |
+| --- | --- |
+| 24 memory machines | During the ramp, the tail moved to a machine whose links all had 15 to 20 ms, where the median had 4. That holder was revoked in second 6, and so were the next ones while they worked on its backlog. The last one stayed 85 to 90% busy, made up to 40,000 commits per second for late inserts, and never caught up. 5.6 million attempts failed. |
+| 12 memory machines | The holder was only 60% busy. Its machine carried 33 to 59 MB/s, all of its links slowed to 20 to 40 ms, and it served 100,000 to 250,000 of 320,000 inserts per second. In the other run, a holder carried up to 147 MB/s at 15 ms. |
+
+**We had blamed the processor of the holder, and its link is a limit too.** A holder moves about 190 bytes per insert, up to 12 MB/s of hints, and 30 MB/s for its own reads. Nothing chooses it by what its machine can carry.
+
+No judged answer was wrong. The late writes left 2,173 and 22,222 answers without a verdict. Both final scans found every acknowledged write, also that of the 12 machines, which was run with `--after` this time. No generator had to stop, so this run does not repeat the overload of the unverified pool.
+
+**Our script failed twice.** Its first attempt gave the memory servers no token. The timeout of that attempt ended the samplers of the compute machines and a server of the traffic model, and the script did not restart them.
+So this table lacks the kernel's view of the compute machines, and has no figure of the model.
+
+## After the changes to the holder
+
+A holder now needs less processor time and fewer bytes, merges a backlog over its whole range, and gives its busiest range to a faster machine if it cannot keep up. The simulator passes with those changes, but it has no unequal machines that we did not invent.
+So we run the full size again, at 15M and then at 22M to find the next limit.
+
+This is one run of `2704021` without LTO, on 24 memory machines and otherwise as above. The generators now start 45 s after they connect, since the preloading of their caches had overlapped the first 25 s of the earlier runs.
+The hosts were calmer, with a mean round trip of 3.4 ms instead of 5.8, so the run does not separate the changes from either of those. The traffic model had a p99 of 60 ms for lookups and 106 ms for inserts.
+
+| | Load | Parcel mix: 15M per second for 60 s | Final scan |
+| --- | --- | --- | --- |
+| Time, and the limit | 59.3 s, against 17 | 60.1 s, against 17 | 22.8 s, against 10 |
+| Half, 90% and all had finished | 51.6, 54.5 and 59.3 s | 60.1 s | 14.5, 15.6 and 22.8 s |
+| Median and p99 of a request, ms | | Lookup: 14 and 59. Scan: 20 and 78. **Insert: 48 and 188.** No attempt failed. | |
+| Cores of a compute machine that were computing, in the kernel or the tunnel, taken by the host, and idle | 0.11, 0.36, 0.10 and 1.42 | 0.33, 0.45, 0.12 and 1.07 | 0.08, 0.47, 0.09 and 1.35 |
+| The same for a memory machine. None used its disk. | 0.2, 2.3, 0.8 and 4.6 | 0.2, 2.0, 0.7 and 5.1 | 0.15, 1.9, 0.7 and 5.1 |
+| Its traffic | 161 MB/s in | 252 MB/s, and 399 bytes per operation | 317 MB/s out |
+| What they waited for | The memory machines, none of which took in more than 200 MB/s | A frame waited 14 ms for the pace and 3.4 for its reply. An insert waited 1.2 ms for its holder's window, and 12 at its holder. | Replies |
+| Why the last were last | Their hosts took 0.35 to 0.6 cores. | The slowest readers lost 0.3 to 0.7 cores to their hosts. The slowest inserts were those of one move of the largest depot, in seconds 10 to 14. | Their hosts took 0.8 to 1.0 cores. |
+
+Outside that move, the p99 of all operations was 82 to 106 ms in most seconds, and the holder of 400,000 inserts per second used 45% of a core.
+**The same machines then completed 22M per second for 60 s,** at a p99 of 71 ms for lookups and 223 ms for inserts. One holder was revoked in that step, and 42,000 attempts failed. No answer was wrong, and the scan found all 3.74 billion entries.
+
+## The release
+
+The move of the busiest range has changed since, and the default build has not run. The same machines also answer what only the full size can: where the rate ends, whether 12 memory machines now carry the brief's load, and what the redo log and the loss of a server cost.
+
+These are single runs of `7d32a15` with LTO. The traffic model had a p99 of 166 ms for inserts on the 24 machines, and 210 ms on the 12.
+
+| 24 memory machines | Load | Parcel mix: 15M per second for 60 s | Final scan |
+| --- | --- | --- | --- |
+| Time, and the limit | 68.3 s, against 17 | 60.5 s, against 17 | 22.4 s, against 10 |
+| Half, 90% and all had finished | 43.7, 47.6 and 68.3 s | 60.3, 60.3 and 60.5 s | 13.4, 14.6 and 22.4 s |
+| Median and p99 of a request, ms | | Lookup: 15 and 74. Scan: 22 and 90. **Insert: 52 and 201.** No attempt failed. | |
+| Cores of a compute machine, as above | 0.10, 0.37, 0.11 and 1.40 | 0.30, 0.44, 0.15 and 1.08 | 0.08, 0.50, 0.10 and 1.31 |
+| What they waited for | A memory machine took in 183 MB/s. | A frame waited 15 ms for the pace and 3.6 for its reply. An insert waited 12 ms at its holder, and not for its window. | A memory machine sent 327 MB/s. |
+| Why the last were last | Not examined | The slowest machine lost 1.2 of its 2 cores to its host, and had a lookup p99 of 1.8 s. The median machine had an insert p99 of 168 ms. | Not examined |
+
+**Beyond the limit of the links, the pool does not hold its rate.**
+
+| Pool and offered rate | Completed | What happened |
+| --- | --- | --- |
+| 24 memory machines, 30M | 12.1M, falling to 7M | It reached 27M in second 9. Round trips then rose to a mean of 26 ms, holders were revoked, and an operation took 1,082 bytes instead of 402. |
+| 12 memory machines, 12M | 6.6M | It reached 11M in second 7, where the slowest link of the busiest holder rose to 100 ms and holders were revoked. An operation then took 988 bytes, of which 509 were pages and 224 misdirected. The machines carried 380 to 630 MB/s, and the workers were 30% busy. |
+
+The first table had kept 12M on 12 other machines, with an insert p99 of 10 s. Two single runs cannot tell whether the hosts or our changes made this one worse.
+All generators stopped in both overloads. No judged answer was wrong, but the late writes left 111 and 47 million without a verdict. Both final scans, with `--after`, found every acknowledged write.
+So the overload of the [unverified pool](cluster-latency.md#does-that-hold-at-the-full-size) has now been repeated with a valid scan.
+
+**With the redo log,** 24 memory machines and 600 million entries completed 15M for 60 s, but at an insert p99 of 5.7 s and with 2.8 million failed attempts. We did not trace that. The next step, at 12M, had 172 ms and no failure.
+A memory machine wrote 44 MB/s and waited for its disk with 0.4 cores. The final scan was right. Our script never killed the server that it should have, so the loss of one was not measured.
+
+## What stands in the way
+
+- **Throughput:** 22M is 2.5 times below the limit of 55M. An operation takes 390 bytes instead of 220, and the links are about two thirds full at that rate. Once they are full, reads take two to four times the bytes, so the overload sustains itself.
+  We infer that readers then miss the tails, whose holders are seconds behind. The simulator does not show this: its bytes fall in an overload.
+- **Latency:** four fifths of the time of a frame is the wait for the pace, which keeps the frames of 200 workers within what the tunnels carry. The model uses a longer pace, and has the same median for inserts.
+- **The load** is 3.5 to 4 times its limit. No memory machine took in more than 245 MB/s, although each sends up to 560. We did not find out why.
