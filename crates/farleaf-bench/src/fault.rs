@@ -72,12 +72,11 @@ pub(crate) fn parse_fault(text: &str) -> Result<Fault, String> {
         let kinds: Vec<_> = FaultKind::value_variants().iter().map(ToString::to_string).collect();
         format!("KIND must be one of {}", kinds.join(", "))
     })?;
-    let parse_time = |text| parse_duration(text).map_err(|error| error.to_string());
     let (start, hold) = match (times.split_once('+'), kind) {
         (Some(_), FaultKind::ComputeKill | FaultKind::MemoryKill) => {
             return Err(format!("{kind} is permanent and takes no +HOLD"));
         }
-        (Some((start, hold)), _) => (start, parse_time(hold)?),
+        (Some((start, hold)), _) => (start, parse_duration(hold)?),
         (None, FaultKind::ComputePause | FaultKind::MemoryPause) => (times, DEFAULT_PAUSE),
         (None, _) if kind.choose_duty_cycle().is_some() => (times, MAX_HOLD),
         (None, _) => (times, Duration::ZERO),
@@ -85,7 +84,7 @@ pub(crate) fn parse_fault(text: &str) -> Result<Fault, String> {
     if hold > MAX_HOLD {
         return Err(format!("HOLD is {hold:?}, and must be at most {MAX_HOLD:?}"));
     }
-    Ok(Fault { kind, start: parse_time(start)?, hold })
+    Ok(Fault { kind, start: parse_duration(start)?, hold })
 }
 
 /// Returns the compute faults in order. Each hits the compute server with its index in this list.

@@ -22,7 +22,27 @@ pub fn parse_capacity(text: &str) -> Result<u64, String> {
     }
 }
 
-/// Parses a duration such as `60s` or `1.5ms`.
-pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
-    humantime::parse_duration(&text.trim().to_lowercase())
+/// Parses a duration such as `60s` or `1.5ms`, in any letter case. It refuses the unit `m`, which
+/// means minutes or months in other programs.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let text = text.trim().to_lowercase();
+    if text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "m") {
+        return Err("the unit m or M is ambiguous; write min or months".to_owned());
+    }
+    humantime::parse_duration(&text).map_err(|error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_duration_has_any_letter_case_and_no_ambiguous_unit() {
+        for text in ["6M", "6m", "6 M", "1.5M", "1y 6M", "1y6m2d"] {
+            assert!(parse_duration(text).unwrap_err().contains("ambiguous"), "{text}");
+        }
+        assert_eq!(parse_duration(" 6MIN "), Ok(Duration::from_mins(6)));
+        assert_eq!(parse_duration("6Ms"), Ok(Duration::from_millis(6)));
+        assert_eq!(parse_duration("6Months").unwrap().as_secs() / 86_400, 182);
+    }
 }

@@ -2,10 +2,12 @@
 
 use std::ffi::OsString;
 use std::num::NonZeroUsize;
+use std::ops::{Bound, Range};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
+use farleaf::keys::get_prefix_range;
 use farleaf::{Error, Grouping, blocking};
 
 use super::data::add_outcome;
@@ -18,6 +20,10 @@ use crate::signals::StopSignals;
 /// The Unix time in September 2001 that first has 10 digits. No earlier timestamp expires, so a --timestamp with
 /// too small a unit deletes nothing instead of everything.
 const EARLIEST_TIME: Duration = Duration::from_secs(1_000_000_000);
+/// Bytes that give a time further ahead than this are no timestamp.
+const MAX_TIME_AHEAD: Duration = Duration::from_hours(10 * 365 * 24);
+/// The check of the layout reads at most this many keys from the start of a large group.
+const LAYOUT_PAGE_ENTRIES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum TimestampFormat {
@@ -133,17 +139,17 @@ impl Arguments {
             self.run_pass(client, &prefix, grouping.clone()).map(print_outcome)
         };
         self.pool.run_with_threads(self.threads.get(), |client| {
-            let Some(interval) = self.every else { return Ok(trim_once(client)?) };
+            let Some(interval) = self.every else { return trim_once(client) };
             let mut signals = StopSignals::register()?;
             loop {
                 match trim_once(client) {
                     Ok(()) => {}
-                    Err(error @ (Error::PoolLost | Error::KeyTooLarge(_))) => {
-                        return Err(error.into());
-                    }
-                    Err(error) => {
-                        tracing::warn!("the trim has failed and will be repeated: {error}")
-                    }
+                    Err(error) => match error.downcast_ref() {
+                        None | Some(Error::PoolLost | Error::KeyTooLarge(_)) => return Err(error),
+                        Some(_) => {
+                            tracing::warn!("the trim has failed and will be repeated: {error}")
+                        }
+                    },
                 }
                 if signals.wait_with_timeout(interval) {
                     return Ok(());
@@ -180,12 +186,24 @@ impl Arguments {
         client: &blocking::Client,
         prefix: &[u8],
         grouping: Grouping,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let cutoff = now.saturating_sub(self.older_than).max(EARLIEST_TIME);
         let expired = self.timestamp.encode_time(EARLIEST_TIME)..self.timestamp.encode_time(cutoff);
+        let cutoff_text = humantime::format_rfc3339_seconds(UNIX_EPOCH + cutoff);
+        tracing::info!("the cutoff is {cutoff_text}");
         let Some(parse_time) = self.timestamp.get_text_parser() else {
-            return client.trim(prefix, grouping, expired);
+            let valid = expired.start.clone()..self.timestamp.encode_time(now + MAX_TIME_AHEAD);
+            if let Some(key) = find_invalid_key(client, prefix, &grouping, &valid)? {
+                let mut key_text = Vec::new();
+                self.key_format.print_key(&key, &mut key_text);
+                bail!(
+                    "the key {} has no time from September 2001 to ten years ahead after its group; \
+                     check --prefix, the group and --timestamp, or delete that key",
+                    String::from_utf8_lossy(&key_text)
+                );
+            }
+            return Ok(client.trim(prefix, grouping, expired)?);
         };
         let mut invalid_count = 0_u64;
         let result = client.trim_if(prefix, grouping, expired, |rest| {
@@ -198,6 +216,35 @@ impl Arguments {
                 "kept {invalid_count} keys that have no such --timestamp after their group"
             );
         }
-        result
+        Ok(result?)
+    }
+}
+
+/// Returns a key whose bytes after its group are outside of `valid`. Any 8 bytes are an integer, so only such keys
+/// show that the layout is wrong. A group is sorted by those bytes, so its two ends decide for all of its keys.
+fn find_invalid_key(
+    client: &blocking::Client,
+    prefix: &[u8],
+    grouping: &Grouping,
+    valid: &Range<Vec<u8>>,
+) -> Result<Option<Vec<u8>>, Error> {
+    let mut range = get_prefix_range(prefix);
+    loop {
+        let mut next_start = None;
+        for entry in client.scan(range.clone()).limit(LAYOUT_PAGE_ENTRIES) {
+            let (key, _) = entry?;
+            let Some(group) = grouping.find_group(&key, prefix.len()) else {
+                next_start = Some(Bound::Excluded(key));
+                continue;
+            };
+            let rest = &key[group.len()..];
+            if rest.len() < valid.start.len() || !(&valid.start[..]..&valid.end[..]).contains(&rest)
+            {
+                return Ok(Some(key.into_vec()));
+            }
+            next_start = Some(Bound::Included(group.iter().chain(&valid.end).copied().collect()));
+        }
+        let Some(start) = next_start else { return Ok(None) };
+        range.start = start;
     }
 }

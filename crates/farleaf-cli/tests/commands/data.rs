@@ -271,9 +271,11 @@ fn trim_deletes_old_timestamps_in_each_format_and_none_of_a_larger_unit() {
         command.args(words.split(' '));
         command
     };
+    for format in ["us", "s"] {
+        create_trim(&format!("--prefix b --group-bytes 2 --timestamp {format}"))
+            .expect_failure(1, "has no time from September 2001");
+    }
     for (words, expected) in [
-        ("--prefix b --group-bytes 2 --timestamp us", "0\n"),
-        ("--prefix b --group-bytes 2 --timestamp s", "0\n"),
         ("--prefix b --group-bytes 2 --timestamp ms", "4\n"),
         ("--prefix d: --group-terminator : --timestamp decimal", "4\n"),
         ("--prefix i:7: --group-bytes 0 --timestamp iso8601", "2\n"),
@@ -290,6 +292,29 @@ fn trim_deletes_old_timestamps_in_each_format_and_none_of_a_larger_unit() {
     kill_process(rustix::process::Pid::from_child(&child), Signal::TERM).unwrap();
     assert!(child.wait().unwrap().success());
     assert_eq!(client.count(..), Ok(13));
+}
+
+#[test]
+fn trim_deletes_nothing_with_a_wrong_layout_or_an_ambiguous_unit() {
+    let pool = Pool::start(3);
+    let client = pool.connect_client();
+    let hour_ago = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() - Duration::from_hours(1);
+    let time_ns = hour_ago.as_nanos() as u64;
+    // With a group of one byte, depot 20 is a time in 2015, and depot 100 one in 2198.
+    let create_key =
+        |index: usize| keys::encode(&(b'b', [20_u16, 100][index % 2], time_ns + index as u64));
+    client.put_many((0..5000).map(|index| (create_key(index), ""))).unwrap();
+    let create_trim = |group_bytes, age| {
+        let mut command = pool.create_command(&["trim", "--prefix=b", "--timestamp=ns"]);
+        command.args(["--group-bytes", group_bytes, "--older-than", age, "--log-level=info"]);
+        command
+    };
+    let message = create_trim("1", "30d").expect_failure(1, "has no time from September 2001");
+    assert!(message.contains("the cutoff is 20") && message.contains("not applied"), "{message}");
+    create_trim("1", "30d").arg("--every=1s").expect_failure(1, "has no time from");
+    create_trim("2", "6M").expect_failure(2, "ambiguous");
+    assert_eq!(client.count(..), Ok(5000));
+    assert_eq!(create_trim("2", "6min").expect_success(), "5000\n");
 }
 
 #[test]

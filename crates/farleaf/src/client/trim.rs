@@ -26,7 +26,8 @@ pub enum Grouping {
 
 impl Grouping {
     /// Returns the start of `key` up to the end of the name of its group, which begins at `offset`.
-    fn find_group<'a>(&self, key: &'a [u8], offset: usize) -> Option<&'a [u8]> {
+    /// Returns `None` if `key` has no whole name.
+    pub fn find_group<'a>(&self, key: &'a [u8], offset: usize) -> Option<&'a [u8]> {
         match self {
             Self::Length(length) => key.get(..offset.checked_add(*length)?),
             Self::Terminator(bytes) => {
