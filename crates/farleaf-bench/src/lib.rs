@@ -77,6 +77,11 @@ enum Command {
 }
 
 impl Arguments {
+    /// Returns whether the command handles `SIGINT` and `SIGTERM` itself.
+    pub fn handles_signals(&self) -> bool {
+        matches!(self.command, Some(Command::Process(_)))
+    }
+
     /// Runs the command with the secret of the pool. The exit status is 1 if a check failed, and 2
     /// for options that contradict each other.
     pub fn run(self, token: Option<&[u8]>) -> Result<ExitCode> {

@@ -1,9 +1,9 @@
 //! The signals that ask a process to stop, and those that must not stop it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, process, thread};
 
 use signal_hook::consts::{
     SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ,
@@ -17,6 +17,19 @@ use signal_hook::{flag, low_level};
 const IGNORED_SIGNALS: [i32; 5] = [SIGHUP, SIGUSR1, SIGUSR2, SIGTTOU, SIGXFSZ];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Cleared once a command handles the signals itself.
+static EXITS_ON_SIGNAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
+
+/// The kernel drops a signal without a handler if its target is process 1, as a command in a container is.
+/// This lets such a signal end the process, with the exit status that a shell would report.
+pub(crate) fn exit_on_signals_as_init() -> io::Result<()> {
+    let signals = [SIGHUP, SIGINT, SIGQUIT, SIGTERM].into_iter();
+    for signal in signals.filter(|&signal| process::id() == 1 && !is_ignored(signal)) {
+        flag::register_conditional_shutdown(signal, 128 + signal, EXITS_ON_SIGNAL.clone())?;
+    }
+    Ok(())
+}
 
 /// While this value exists, `SIGINT`, `SIGQUIT`, `SIGTERM` and `SIGXCPU` are queued and do not end the process.
 /// Servers under equal load reach a limit on processor time together.
@@ -32,7 +45,9 @@ impl StopSignals {
                 libc::signal(signal, libc::SIG_IGN)
             };
         }
-        Signals::new([SIGINT, SIGQUIT, SIGTERM, SIGXCPU]).map(Self)
+        let signals = Signals::new([SIGINT, SIGQUIT, SIGTERM, SIGXCPU])?;
+        EXITS_ON_SIGNAL.store(false, Ordering::SeqCst);
+        Ok(Self(signals))
     }
 
     /// Returns whether a signal has arrived since the last call.
@@ -68,9 +83,14 @@ pub(crate) fn defer_termination<T, E>(
         flag::register_usize(signal, last_signal.clone(), signal as usize)?;
         flag::register(signal, is_signalled.clone())?;
     }
+    EXITS_ON_SIGNAL.store(false, Ordering::SeqCst);
     let result = action(&is_signalled);
     if result.is_err() && is_signalled.load(Ordering::SeqCst) {
-        low_level::emulate_default_handler(last_signal.load(Ordering::SeqCst) as i32)?;
+        let signal = last_signal.load(Ordering::SeqCst) as i32;
+        if process::id() == 1 {
+            low_level::exit(128 + signal);
+        }
+        low_level::emulate_default_handler(signal)?;
     }
     Ok(result)
 }

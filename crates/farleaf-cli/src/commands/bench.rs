@@ -18,6 +18,10 @@ pub(crate) struct Arguments {
 }
 
 impl Arguments {
+    pub(crate) fn handles_signals(&self) -> bool {
+        self.bench.handles_signals()
+    }
+
     pub(crate) fn run(self) -> Result<ExitCode> {
         self.bench.run(self.token.read_token()?.as_ref().map(Token::expose_secret))
     }

@@ -21,6 +21,8 @@ use anyhow::Result;
 use clap::Subcommand;
 use tracing::level_filters::LevelFilter;
 
+use crate::signals::exit_on_signals_as_init;
+
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
     /// Start and format a local cluster, and stop it on exit
@@ -74,13 +76,16 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn get_default_log_level(&self) -> LevelFilter {
         match self {
-            Self::Memory(_) | Self::Serve(_) => LevelFilter::INFO,
+            Self::Memory(_) | Self::Serve(_) | Self::Trim(_) => LevelFilter::INFO,
             Self::Chaos(_) => LevelFilter::ERROR,
             _ => LevelFilter::WARN,
         }
     }
 
     pub(crate) fn run(self) -> Result<ExitCode> {
+        if !matches!(&self, Self::Bench(arguments) if arguments.handles_signals()) {
+            exit_on_signals_as_init()?;
+        }
         match self {
             Self::Up(arguments) => arguments.run()?,
             Self::Memory(arguments) => arguments.run()?,
