@@ -1,19 +1,23 @@
 //! Pages of keys whose cursor fits in an integer, as the `SCAN` command of Redis needs (journal/scan-cursor.md).
 //!
-//! A page ends at the high fence of a leaf, and its cursor is the pointer of that leaf. The fence of a pointer never
+//! A page ends at the high fence of a leaf, and its cursor names the pointer of that leaf. The fence of a pointer never
 //! changes, so any worker can continue from it. If the node has been reused, the listing starts again.
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::layout::Pointer;
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::Enumerator;
 use crate::entries::Entries;
+use crate::format::image::decode_node;
 use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::request::{Bytes, Error, Response, Span};
 
 /// The limit of the pages that complete a leaf.
 const LEAF_PAGE_ENTRIES: usize = 512;
+/// A cursor has the node and this many low bits of its generation, so a client can parse it as a double.
+const CURSOR_GENERATION_BITS: u32 = f64::MANTISSA_DIGITS - u32::BITS;
+const CURSOR_MASK: u64 = (1 << f64::MANTISSA_DIGITS) - 1;
 
 impl Enumerator {
     /// Runs a [`Request::ListKeys`](crate::Request::ListKeys). `span` is `None` for an empty range.
@@ -26,7 +30,7 @@ impl Enumerator {
     ) -> Result<Response, Error> {
         let (mut keys, mut span) = (Entries::default(), span);
         if let Some(whole) = span.take_if(|_| cursor != 0) {
-            span = match self.read_cursor_fence(id, Pointer::from_word(cursor)).await {
+            span = match self.read_cursor_fence(id, cursor).await {
                 Some(fence) if Probe::at(&whole.low).is_after(&fence) => Some(whole),
                 Some(fence) => whole.split_at(fence).map(|(_, above)| above),
                 None if self.routes.fabric.has_bug(SeededBug("end-listing-at-freed-leaf")) => None,
@@ -54,7 +58,7 @@ impl Enumerator {
                     continue;
                 }
             }
-            return Ok(Response::Keys { keys, cursor: leaf.to_word() });
+            return Ok(Response::Keys { keys, cursor: leaf.to_word() & CURSOR_MASK });
         }
         Ok(Response::Keys { keys, cursor: 0 })
     }
@@ -72,9 +76,21 @@ impl Enumerator {
         Ok(rest)
     }
 
-    async fn read_cursor_fence(&self, id: RequestId, leaf: Pointer) -> Option<Bytes> {
-        self.routes.session.has_node(leaf.node).then_some(())?;
-        self.retry_read(id, async || self.read_high_fence(leaf).await).await
+    async fn read_cursor_fence(&self, id: RequestId, cursor: u64) -> Option<Bytes> {
+        let (session, node) = (&self.routes.session, Pointer::from_word(cursor).node);
+        session.has_node(node).then_some(())?;
+        let read_fence = async || {
+            // The checksums of the node prove the bits of the generation that the cursor lacks.
+            let image = session.read(node, 0, NODE_BYTES).wait().await;
+            let mut leaves = (0..=Pointer::MAX_GENERATION >> CURSOR_GENERATION_BITS).map(|high| {
+                let low = Pointer::from_word(cursor & CURSOR_MASK).generation;
+                Pointer { node, generation: high << CURSOR_GENERATION_BITS | low }
+            });
+            Some(
+                leaves.find_map(|leaf| decode_node(session.get_checksum_key(), leaf, &image))?.high,
+            )
+        };
+        self.retry_read(id, read_fence).await
     }
 
     /// Returns `None` if the node is being changed or has been reused.
