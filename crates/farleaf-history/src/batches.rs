@@ -6,6 +6,7 @@ use std::fmt::Debug;
 use farleaf_tree::{BatchOperation, BatchOutcome, Error, Response, WriteBatch};
 
 use crate::history::History;
+use crate::linearizability::list_observed_starts;
 use crate::operation::{
     Certainty, Effect, Interval, Operation, Origin, Outcome, Requirement, State, ValueId,
 };
@@ -139,6 +140,37 @@ impl<K: Ord + Clone + Debug> History<K> {
                 let Interval { start, end: return_time } = operation.interval;
                 operation.interval.end = end.clamp(start, return_time);
                 operation.certainty = Certainty::Happened;
+            }
+        }
+    }
+
+    /// A batch without an effect has read all of its keys at one moment, which is not before the start of any write
+    /// whose value it has. `self.operations` must be sorted by key.
+    pub(crate) fn synchronize_read_only_batches(&mut self) {
+        let mut starts = vec![Some(0); self.batch_count as usize];
+        for group in self.operations.chunk_by(|left, right| left.0 == right.0) {
+            if !group.iter().any(|(_, operation)| matches!(operation.origin, Origin::Batch(_))) {
+                continue;
+            }
+            let operations = Vec::from_iter(group.iter().map(|(_, operation)| *operation));
+            let write_starts = list_observed_starts(&operations);
+            for operation in operations {
+                let Origin::Batch(index) = operation.origin else { continue };
+                let write_start = match operation.requirement {
+                    Requirement::Equals(value) => write_starts.get(&value).copied(),
+                    _ => None,
+                };
+                let start = &mut starts[index as usize];
+                *start = start
+                    .filter(|_| operation.effect == Effect::None)
+                    .map(|it| it.max(write_start.unwrap_or(0)));
+            }
+        }
+        for (_, Operation { origin, interval, .. }) in &mut self.operations {
+            if let Origin::Batch(index) = *origin
+                && let Some(start) = starts[index as usize]
+            {
+                interval.start = start.clamp(interval.start, interval.end);
             }
         }
     }

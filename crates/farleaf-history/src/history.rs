@@ -169,6 +169,7 @@ impl<K: Ord + Clone + Debug> History<K> {
         self.operations.sort_unstable_by(|left, right| left.0.cmp(&right.0));
         self.unify_records();
         self.synchronize_batches();
+        self.synchronize_read_only_batches();
         synchronize_snapshots(&mut self.snapshots, &mut self.operations, &mut self.ranges);
         let mut sweep = RangeSweep::new(&self.ranges);
         let mut operations = Vec::new();

@@ -118,6 +118,15 @@ pub(crate) fn list_observed_writes(operations: &[Operation]) -> Vec<(Operation, 
     operations.iter().filter_map(find_observation).collect()
 }
 
+/// Returns the start of each of those writes, by its value.
+pub(crate) fn list_observed_starts(operations: &[Operation]) -> FxHashMap<ValueId, u64> {
+    let writes = list_observed_writes(operations).into_iter();
+    FxHashMap::from_iter(writes.filter_map(|(write, _)| match write.effect {
+        Effect::Store(value) => Some((value, write.interval.start)),
+        _ => None,
+    }))
+}
+
 fn describe(kind: ViolationKind, operations: &[Operation], culprit: usize) -> Violation {
     let mut details = format!("no explanation for {}, among", operations[culprit]);
     let first = culprit.saturating_sub(CONTEXT_OPERATIONS);

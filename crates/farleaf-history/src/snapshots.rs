@@ -6,8 +6,8 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::linearizability::list_observed_writes;
-use crate::operation::{Effect, Interval, Operation, Origin, Requirement};
+use crate::linearizability::list_observed_starts;
+use crate::operation::{Interval, Operation, Origin, Requirement};
 use crate::ranges::RangeOperation;
 use crate::violation::{Violation, ViolationKind};
 
@@ -23,11 +23,7 @@ pub(crate) fn synchronize_snapshots<K: Ord>(
             continue;
         }
         let operations = Vec::from_iter(group.iter().map(|(_, operation)| *operation));
-        let writes = list_observed_writes(&operations).into_iter();
-        let starts = FxHashMap::from_iter(writes.filter_map(|(write, _)| match write.effect {
-            Effect::Store(value) => Some((value, write.interval.start)),
-            _ => None,
-        }));
+        let starts = list_observed_starts(&operations);
         for read in &operations {
             if let (Some(id), Requirement::Equals(value)) = (get_snapshot(read), read.requirement)
                 && let (Some(interval), Some(&start)) = (snapshots.get_mut(&id), starts.get(&value))

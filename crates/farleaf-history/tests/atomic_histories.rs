@@ -76,6 +76,27 @@ fn a_batch_of_which_one_value_was_read_is_visible_on_all_of_its_keys() {
 }
 
 #[test]
+fn a_batch_of_reads_that_has_one_write_has_every_earlier_one() {
+    let find_with_values = |first, second| {
+        let create_put = |start, key| {
+            let write = Write { value: Some(b"x"[..].into()), ..Write::for_delete(key) };
+            ([start, start + 1], Request::Write(write), create_written(true))
+        };
+        let batch = Request::Batch(WriteBatch::new().get("a").get("b").clone());
+        let result = create_outcome(true, &[create_value(first), create_value(second)]);
+        find_violation(&[
+            create_put(10, b"a"[..].into()),
+            create_put(20, b"b"[..].into()),
+            ([1, 100], batch, result),
+        ])
+    };
+    assert_eq!(find_with_values(None, None), None);
+    assert_eq!(find_with_values(Some("x"), None), None);
+    assert_eq!(find_with_values(Some("x"), Some("x")), None);
+    assert_eq!(find_with_values(None, Some("x")), Some(NotLinearizable));
+}
+
+#[test]
 fn a_failed_condition_cancels_its_group_and_no_other() {
     let mut batch = WriteBatch::new();
     batch.put("a", "x").get("a").update("b", "y").start_group().put("c", "z");

@@ -24,7 +24,7 @@ use crate::session::{PendingRead, Session, wait_for_reply};
 
 /// A token has the low bits of its epoch above this many others. Those are random, apart from `CLEAN_BIT`.
 const EPOCH_SHIFT: u32 = 40;
-const CLEAN_BIT: u64 = 1;
+pub(crate) const CLEAN_BIT: u64 = 1;
 /// The lock words are read only if a token has lasted this many round trips. For a group with frequent
 /// writes, they would cost the primary more than the reads that they save.
 const QUIET_ROUND_TRIPS: u32 = 32;
@@ -50,7 +50,7 @@ pub(crate) struct BackupRead {
     fallback: OnceCell<Option<PendingRead>>,
 }
 
-fn is_token_of(word: u64, epoch: Epoch) -> bool {
+pub(crate) fn is_token_of(word: u64, epoch: Epoch) -> bool {
     word != 0 && word >> EPOCH_SHIFT == epoch.0 << EPOCH_SHIFT >> EPOCH_SHIFT
 }
 
@@ -87,7 +87,14 @@ impl BackupRead {
 }
 
 impl Session {
-    fn locate_clean_word(&self, node: NodeId) -> Address {
+    /// Returns a new token without its mark.
+    pub(crate) fn create_token(&self) -> u64 {
+        let random = self.fabric.generate_random() >> (u64::BITS - EPOCH_SHIFT);
+        // The second bit keeps a token from being zero.
+        self.lease.configuration.epoch.0 << EPOCH_SHIFT | random & !CLEAN_BIT | 2
+    }
+
+    pub(crate) fn locate_clean_word(&self, node: NodeId) -> Address {
         let extent = self.get_shard(node).backup.extent;
         self.lease.configuration.geometry.locate_clean_word(extent, node)
     }
@@ -156,9 +163,7 @@ impl Session {
         let (link, address) = (self.get_link(shard.backup), self.locate_clean_word(table));
         let mut token = word;
         if !is_token_of(word, epoch) {
-            // The second bit keeps a token from being zero.
-            let random = self.fabric.generate_random() >> (u64::BITS - EPOCH_SHIFT);
-            token = epoch.0 << EPOCH_SHIFT | random & !CLEAN_BIT | 2;
+            token = self.create_token();
             if wait_for_reply(link.compare_and_swap(address, word, token)).await.get_word(0) != word
             {
                 return false;

@@ -23,6 +23,7 @@ mod shared_reads;
 mod snapshot;
 mod table_update;
 mod witnesses;
+mod write_watch;
 
 pub use allocator::{Allocator, NoWritableNode, PendingNode, Priority, SpareNode};
 pub use commit::PendingCommit;
@@ -41,3 +42,4 @@ pub use recovery::Repairer;
 pub use session::{Patch, PendingRead, Session, wait_for_reply};
 pub use snapshot::{CreationFailure, PoolSnapshot, SnapshotEnd, SnapshotLinks};
 pub use witnesses::ReadStart;
+pub use write_watch::WriteWatch;

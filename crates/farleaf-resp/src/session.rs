@@ -99,6 +99,11 @@ impl Session {
         !matches!(self.transaction, TransactionState::None)
     }
 
+    /// Returns whether a transaction is open, and has no write.
+    pub(crate) fn has_read_only_transaction(&self) -> bool {
+        matches!(&self.transaction, TransactionState::Open(it) if it.is_read_only())
+    }
+
     /// Returns whether `command` is added to a transaction instead of running.
     #[inline]
     pub(crate) fn queues_command(&self, command: Command) -> bool {

@@ -76,6 +76,10 @@ impl Transaction {
         self.check_size()
     }
 
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.batch.is_read_only()
+    }
+
     /// Adds a command whose `reply` does not depend on the index.
     pub(crate) fn add_literal(&mut self, reply: &[u8]) -> Result<(), Refusal> {
         self.reply.add_literal(reply);

@@ -12,8 +12,8 @@
 //! | `Writer` | The route of a write, and the queue of each leaf |
 //! | `Reader` | Lookups and scans |
 //! | `enumeration` | Counts and listings of keys |
-//! | `batch` | Atomic batches, and the writes that they block |
 //! | `snapshot` | Snapshots, and their lookups and scans |
+//! | `batch` | Atomic batches, and the writes that they block |
 //! | `maintenance` | Loads, range deletes, compaction and repair |
 
 use std::rc::Rc;
@@ -25,7 +25,7 @@ use farleaf_pool::{Allocator, Inbox, Outbox, Session};
 use smallvec::SmallVec;
 
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
-use crate::batch::BatchOwner;
+use crate::batch::{BatchOwner, BatchReader};
 use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{
     Balancer, Delegator, HolderMonitor, ProgressReporter, ProxySelector, Responder,
@@ -67,6 +67,7 @@ pub(crate) struct Layers {
     writer: Rc<Writer>,
     enumerator: Rc<Enumerator>,
     pub(crate) batch_owner: Rc<BatchOwner>,
+    batch_reader: Rc<BatchReader>,
     snapshot_owner: Rc<SnapshotOwner>,
     snapshot_reader: Rc<SnapshotReader>,
     range_deleter: Rc<RangeDeleter>,
@@ -151,10 +152,18 @@ impl Layers {
         if context.worker.options.preload_cache && !context.worker.is_preloaded.get() {
             context.spawner.spawn(Purpose::Hint.instrument(preload_cache(routes.clone())));
         }
+        let snapshot_owner = SnapshotOwner::start(context.clone());
+        let snapshot_reader = SnapshotReader::new(context.clone());
         Rc::new(Self {
             enumerator: Enumerator::new(routes.clone()),
-            snapshot_owner: SnapshotOwner::start(context.clone()),
-            snapshot_reader: SnapshotReader::new(context.clone()),
+            batch_reader: BatchReader::new(
+                context.clone(),
+                reader.clone(),
+                snapshot_owner.clone(),
+                snapshot_reader.clone(),
+            ),
+            snapshot_owner,
+            snapshot_reader,
             context,
             admission,
             delegator,
@@ -251,6 +260,7 @@ impl Layers {
                 self.reader.restart_lookup(id);
             }
             Request::Write(_) => write_ids.push(id),
+            Request::Batch(batch) if batch.is_read_only() => self.batch_reader.start_batch(id),
             Request::Batch(_) => {
                 drop(request);
                 self.batch_owner.start_batch(id);

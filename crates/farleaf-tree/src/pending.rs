@@ -457,6 +457,7 @@ impl PendingTable {
             Request::Scan { limit, .. } => {
                 1 + (limit / SCAN_ENTRIES_PER_WEIGHT).min(MAX_SCAN_WEIGHT)
             }
+            Request::Batch(batch) if batch.is_read_only() => 1 + batch.get_operations().len(),
             _ => 1,
         };
         let (lane, _) =

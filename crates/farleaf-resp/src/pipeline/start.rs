@@ -296,6 +296,7 @@ impl Pipeline {
             | Command::Keys(_)
             | Command::Snapshot
             | Command::Range(_) => None,
+            Command::Local(LocalCommand::Exec) if self.session.has_read_only_transaction() => None,
             _ => Some(Lane::Write),
         };
         room.refused_lane = lane.filter(|&lane| !grant.is_admitted[lane as usize]);

@@ -44,13 +44,13 @@ impl PendingRange {
         Self { sequence, is_write, bounds, keys: None }
     }
 
-    /// A batch counts as a write to each of its keys.
+    /// A batch with any write counts as a write to each of its keys.
     pub(super) fn for_batch(sequence: Sequence, batch: &WriteBatch) -> Self {
         let operations = batch.get_operations().iter();
         let mut keys: Box<[_]> = operations.map(|it| OrderedKey::new(it.get_key())).collect();
         keys.sort_unstable();
         let bounds = (Bound::Unbounded, Bound::Unbounded);
-        Self { sequence, is_write: true, bounds, keys: Some(keys) }
+        Self { sequence, is_write: !batch.is_read_only(), bounds, keys: Some(keys) }
     }
 
     /// The creation of a snapshot reads all keys, and a read of one none that can change.

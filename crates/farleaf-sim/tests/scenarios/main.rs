@@ -56,6 +56,7 @@ mod range_deletes;
 mod range_hints;
 mod rare_branches;
 mod raw_peer;
+mod read_only_batches;
 mod regressions;
 mod repairs;
 mod restores;

@@ -20,6 +20,7 @@
 //! | `owner`, `group` | Admission, and the batches that share an attempt |
 //! | `steps` | Steps 1 to 5 |
 //! | `direct`, `patches` | The same under the locks of all leaves |
+//! | `read_only` | The batches without a write, which need none of those steps |
 //! | `evaluation` | The results and the new values of a batch |
 //! | `record` | The results that an idempotency key stores |
 //! | `blocked` | The writes that an envelope blocks, and when they abort its batch |
@@ -34,8 +35,10 @@ mod group;
 mod model;
 mod owner;
 mod patches;
+mod read_only;
 mod record;
 mod settlement;
 mod steps;
 
 pub(crate) use self::owner::BatchOwner;
+pub(crate) use self::read_only::BatchReader;

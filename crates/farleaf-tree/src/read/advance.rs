@@ -81,7 +81,7 @@ fn use_view(
             (Miss::Left { .. }, Job::Lookup(lookup))
                 if locator.fabric.has_bug(SeededBug("mismatch-means-absent")) =>
             {
-                Outcome::Finished(lookup.answer(locator, progress.round_trips, None))
+                Outcome::Finished(lookup.answer(locator, progress.round_trips, None, None))
             }
             (miss, _) => Outcome::Missed(miss),
         };
@@ -92,7 +92,8 @@ fn use_view(
     match job {
         Job::Lookup(lookup) => {
             let value = block.find_value(&lookup.key);
-            Outcome::Finished(lookup.answer(locator, progress.round_trips, value))
+            let leaf = (!block.is_frozen()).then_some(view.pointer.node);
+            Outcome::Finished(lookup.answer(locator, progress.round_trips, value, leaf))
         }
         Job::Scan(scan) => {
             let continuation = scan.emit_blocks(locator, read, view, (slot, block));

@@ -7,6 +7,7 @@ use farleaf_fabric::SeededBug;
 use futures::channel::oneshot;
 use futures::future::join_all;
 
+use super::lookup::StoredResult;
 use crate::entries::OwnedValue;
 use crate::format::envelope::{Envelope, EnvelopeKind};
 use crate::key::copy_bytes;
@@ -14,7 +15,7 @@ use crate::request::{BatchId, Cause, Error};
 use crate::routes::Routes;
 
 /// Starts a lookup of a stored value. It drops its sender if the leaf is unresolved.
-pub(super) type StoredLookup = Rc<dyn Fn(&[u8]) -> oneshot::Receiver<Option<OwnedValue>>>;
+pub(super) type StoredLookup = Rc<dyn Fn(&[u8]) -> oneshot::Receiver<StoredResult>>;
 
 /// The state of a batch, as its anchor shows it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +78,7 @@ impl EnvelopeReader {
         }
         loop {
             let stored = (self.start_lookup)(key).await;
-            let stored = stored.map_err(|_| Error::NotApplied(Cause::NoBackup))?;
+            let stored = stored.map_err(|_| Error::NotApplied(Cause::NoBackup))?.value;
             let Some(stored) =
                 stored.filter(|it| needs_plain_value || it.as_stored().is_envelope())
             else {

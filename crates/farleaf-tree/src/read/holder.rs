@@ -90,7 +90,7 @@ impl HolderReader {
         match &mut operation.job {
             Job::Lookup(lookup) => {
                 let value = block.find_value(&lookup.key);
-                lookup.answer(&self.locator, operation.progress.round_trips, value)
+                lookup.answer(&self.locator, operation.progress.round_trips, value, None)
             }
             Job::Scan(scan) => {
                 let mut fence = KeyBuffer::new(scan.page.get_probe().key);

@@ -1,5 +1,6 @@
 //! A lookup that needs more than its first block, and the delivery of its result.
 
+use farleaf_pool::layout::NodeId;
 use futures::channel::oneshot;
 
 use super::operation::Step;
@@ -14,11 +15,18 @@ pub(super) struct Lookup {
     recipient: Recipient,
 }
 
+/// The result of a lookup on behalf of a task.
+pub(super) struct StoredResult {
+    pub(super) value: Option<OwnedValue>,
+    /// The leaf that has the value, unless it is frozen or its holder has answered.
+    pub(super) leaf: Option<NodeId>,
+}
+
 /// Who receives the result of a lookup.
 enum Recipient {
     Request(RequestId),
     /// A task that needs the stored value, until it has it.
-    Task(Option<oneshot::Sender<Option<OwnedValue>>>),
+    Task(Option<oneshot::Sender<StoredResult>>),
 }
 
 /// A lookup that nobody waits for.
@@ -35,7 +43,7 @@ impl Lookup {
         Self { key, recipient: Recipient::Request(id) }
     }
 
-    pub(super) fn for_task(key: Bytes, sender: oneshot::Sender<Option<OwnedValue>>) -> Self {
+    pub(super) fn for_task(key: Bytes, sender: oneshot::Sender<StoredResult>) -> Self {
         Self { key, recipient: Recipient::Task(Some(sender)) }
     }
 
@@ -49,6 +57,7 @@ impl Lookup {
         context: &Context,
         round_trips: u32,
         value: Option<StoredValue<'_>>,
+        leaf: Option<NodeId>,
     ) -> Step {
         let reference = value.filter(|value| value.is_reference).map(|value| value.bytes);
         match (&mut self.recipient, reference) {
@@ -62,7 +71,8 @@ impl Lookup {
                 return Step::ReadValue(id, reference.to_vec());
             }
             (Recipient::Task(sender), _) => {
-                _ = sender.take().map(|sender| sender.send(value.map(OwnedValue::from_stored)));
+                let result = StoredResult { value: value.map(OwnedValue::from_stored), leaf };
+                _ = sender.take().map(|sender| sender.send(result));
             }
         }
         Step::Finish

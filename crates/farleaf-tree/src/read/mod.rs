@@ -5,6 +5,7 @@
 //! | `block_lookups` | The lookups that one block answers, which are most |
 //! | `scheduler` | The queues in which all other reads wait |
 //! | `holder`, `overflow`, `envelope` | The fallback after many misses, large values, and the keys of running batches |
+//! | `located` | The lookups of batches that only read |
 //! | `advance` | The use of one read |
 //! | `lookup`, `scan`, `page` | The result of an operation, from the blocks that cover its probe |
 //! | `empty_run` | The timeout of a page that passes empty leaves |
@@ -22,6 +23,7 @@ mod correction;
 mod empty_run;
 mod envelope;
 mod holder;
+mod located;
 mod locator;
 mod lookup;
 mod lookup_margin;
@@ -171,7 +173,7 @@ impl Reader {
     /// Returns the stored form of the value of `key` if it is a reference to overflow nodes, and otherwise no
     /// bytes. Returns `None` if its leaf is unresolved.
     pub(crate) async fn read_reference(&self, key: &[u8]) -> Option<Vec<u8>> {
-        let stored = self.scheduler.start_stored_lookup(key).await.ok()?;
+        let stored = self.scheduler.start_stored_lookup(key).await.ok()?.value;
         Some(stored.filter(|it| it.as_stored().is_overflow()).unwrap_or_default().bytes)
     }
 

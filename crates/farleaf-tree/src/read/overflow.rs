@@ -32,7 +32,7 @@ const HOLDER_REQUEST_ROUND_TRIPS: u32 = 4;
 type ValueResult = Result<Option<Vec<u8>>, Error>;
 
 pub(super) struct OverflowReader {
-    byte_permits: Rc<Semaphore>,
+    pub(super) byte_permits: Rc<Semaphore>,
     locator: Rc<Locator>,
     pub(super) envelopes: EnvelopeReader,
     writer: Rc<Writer>,

@@ -17,13 +17,12 @@ use super::correction::step_left;
 use super::envelope::EnvelopeReader;
 use super::holder::HolderReader;
 use super::locator::{Location, Locator};
-use super::lookup::Lookup;
+use super::lookup::{Lookup, StoredResult};
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::overflow::OverflowReader;
 use super::plan::{post_by_cache, post_by_location, restart_operation};
 use super::scan::LONG_PAGE_ENTRIES;
 use crate::cache::CachedChild;
-use crate::entries::OwnedValue;
 use crate::key::{Probe, copy_bytes};
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
@@ -79,7 +78,7 @@ impl Scheduler {
     pub(super) fn start_stored_lookup(
         self: &Rc<Self>,
         key: &[u8],
-    ) -> oneshot::Receiver<Option<OwnedValue>> {
+    ) -> oneshot::Receiver<StoredResult> {
         let (sender, receiver) = oneshot::channel();
         let mut operation =
             self.create_operation(|| Job::Lookup(Lookup::for_task(copy_bytes(key), sender)));

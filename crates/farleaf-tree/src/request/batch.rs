@@ -127,6 +127,12 @@ impl WriteBatch {
         &self.operations
     }
 
+    /// Returns whether all operations are reads and checks. Such a batch stores nothing, and works in a full pool.
+    pub fn is_read_only(&self) -> bool {
+        let is_read = |it: &_| matches!(it, BatchOperation::Get(_) | BatchOperation::Check(_));
+        self.operations.iter().all(is_read)
+    }
+
     /// Iterates over the operations of each group.
     pub fn iterate_groups(&self) -> impl Iterator<Item = &[BatchOperation]> {
         let ends = self.group_starts.iter().copied().chain([self.operations.len()]);

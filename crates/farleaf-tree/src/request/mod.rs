@@ -148,7 +148,7 @@ impl Request {
                 | Self::ListKeys { .. }
                 | Self::CreateSnapshot(_)
                 | Self::AtSnapshot(..)
-        )
+        ) || matches!(self, Self::Batch(batch) if batch.is_read_only())
     }
 
     /// Returns whether the request can only remove entries.

@@ -50,6 +50,13 @@ impl SnapshotOwner {
         });
     }
 
+    /// Makes one attempt to create a snapshot for brief use. The snapshots of RESP clients cannot exclude it.
+    pub(crate) async fn try_create_snapshot(self: &Rc<Self>) -> Option<SnapshotHandle> {
+        let _lock = self.creation_lock.acquire(1).await;
+        let snapshot = self.session.create_snapshot(&self.links, SnapshotPriority::Normal).await;
+        Some(self.add_snapshot(snapshot.ok()?))
+    }
+
     async fn create_snapshot(
         &self,
         id: RequestId,

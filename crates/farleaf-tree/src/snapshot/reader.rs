@@ -1,6 +1,7 @@
 //! Descents and lookups in the tree of a snapshot.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use farleaf_fabric::{Purpose, SeededBug, Semaphore, SnapshotId};
@@ -62,6 +63,24 @@ impl SnapshotReader {
         };
         self.spawner.spawn(if is_scan { Purpose::Scan } else { Purpose::Lookup }.instrument(task));
     }
+
+    /// Returns the values of the ascending `keys`, for the request `id`. It reads each node once.
+    pub(crate) async fn read_values(
+        &self,
+        id: RequestId,
+        handle: &SnapshotHandle,
+        keys: &[Bytes],
+    ) -> Result<Vec<Option<Bytes>>, Error> {
+        let tree =
+            SnapshotTree { context: self, snapshot: handle.get_snapshot(), id, is_scan: false };
+        let (values, mut parts) =
+            (RefCell::new(vec![None; keys.len()]), vec![(ROOT, 0..keys.len())]);
+        while !parts.is_empty() {
+            let visits = parts.into_iter().map(|part| tree.visit_node(part, keys, &values));
+            parts = try_join_all(visits).await?.concat();
+        }
+        Ok(values.into_inner())
+    }
 }
 
 /// The tree of a snapshot, as one request reads it.
@@ -73,6 +92,21 @@ pub(super) struct SnapshotTree<'a> {
 }
 
 const INVALID_NODE: Error = Error::SnapshotEnded(SnapshotEnd::InvalidNode);
+
+/// Returns the node after `node` on the way to the one at `level` that covers `probe`, or `None` if it is that one.
+///
+/// A marked child may have been absorbed and freed. Until then, the left link of its right sibling leads to it.
+fn find_next_node(node: &Node, level: u8, probe: Probe<'_>) -> Result<Option<Pointer>, Error> {
+    let next = if probe.is_before(&node.low) {
+        node.left
+    } else if node.level > level {
+        let indexes = node.find_child(probe)..node.entries.len();
+        indexes.map(|it| node.get_child(it)).find(|child| !child.is_marked)
+    } else {
+        return node.covers(probe).then_some(None).ok_or(INVALID_NODE);
+    };
+    Ok(Some(next.ok_or(INVALID_NODE)?.pointer))
+}
 
 impl SnapshotTree<'_> {
     /// Reads the node at `pointer`, which must be valid for `decode`.
@@ -126,26 +160,49 @@ impl SnapshotTree<'_> {
     }
 
     /// Returns the node at `level` that covers `probe`.
-    ///
-    /// A marked child may have been absorbed and freed. Until then, the left link of its right sibling leads to it.
     pub(super) async fn find_node(&self, level: u8, probe: Probe<'_>) -> Result<Rc<Node>, Error> {
         let mut node = self.read_node(ROOT).await?;
-        loop {
-            node = if probe.is_before(&node.low) {
-                self.read_left_sibling(&node).await?
-            } else if node.level > level {
-                let mut children =
-                    (node.find_child(probe)..node.entries.len()).map(|it| node.get_child(it));
-                self.read_node(children.find(|child| !child.is_marked).ok_or(INVALID_NODE)?.pointer)
-                    .await?
-            } else {
-                return node.covers(probe).then_some(node).ok_or(INVALID_NODE);
-            };
+        while let Some(next) = find_next_node(&node, level, probe)? {
+            node = self.read_node(next).await?;
         }
+        Ok(node)
+    }
+
+    /// Reads the node at `pointer` for the `keys` at `indexes`. It sets the `values` of those that a leaf covers, and
+    /// returns the next node of the others.
+    async fn visit_node(
+        &self,
+        (pointer, indexes): (Pointer, Range<usize>),
+        keys: &[Bytes],
+        values: &RefCell<Vec<Option<Bytes>>>,
+    ) -> Result<Vec<(Pointer, Range<usize>)>, Error> {
+        let node = self.read_node(pointer).await?;
+        let (mut parts, mut reads) = (Vec::<(Pointer, Range<usize>)>::new(), Vec::new());
+        for index in indexes {
+            let (key, node) = (&keys[index][..], &node);
+            let Some(next) = find_next_node(node, 0, Probe::at(key))? else {
+                reads.push(async move {
+                    let value = self.find_value(node, key).await?;
+                    values.borrow_mut()[index] = value;
+                    Ok::<_, Error>(())
+                });
+                continue;
+            };
+            match parts.last_mut().filter(|part| part.0 == next) {
+                Some(part) => part.1.end = index + 1,
+                None => parts.push((next, index..index + 1)),
+            }
+        }
+        try_join_all(reads).await?;
+        Ok(parts)
     }
 
     async fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
         let leaf = self.find_node(0, Probe::at(key)).await?;
+        self.find_value(&leaf, key).await
+    }
+
+    async fn find_value(&self, leaf: &Node, key: &[u8]) -> Result<Option<Bytes>, Error> {
         let Ok(index) = leaf.entries.search_key(key) else { return Ok(None) };
         Ok(self.resolve_value(key, leaf.entries.get_stored(index)).await?.map(Bytes::from_vec))
     }

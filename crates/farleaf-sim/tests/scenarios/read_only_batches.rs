@@ -1,0 +1,149 @@
+//! Batches that only read: they store nothing, and show one moment whatever the writers do.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_membership::force_drain_server;
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use farleaf_tree::{BatchOutcome, Bytes, Request, Response, WriteBatch};
+
+use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
+
+const ENTRY_COUNT: u64 = 20_000;
+
+fn create_cluster(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId) {
+    let mut options = create_options(None, 16);
+    (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    let mut cluster = Cluster::new(seed, options);
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, worker)
+}
+
+fn create_read_batch(keys: &[Bytes]) -> Request {
+    let mut batch = WriteBatch::new();
+    keys.iter().for_each(|key| _ = batch.get(key));
+    Request::Batch(batch)
+}
+
+/// Reads and checks the first `entry_count` entries in batches, which must succeed without a commit.
+fn read_entries(cluster: &mut Cluster, worker: HostId, entry_count: u64) {
+    let commit_count = cluster.get_statistics(worker).commits;
+    for start in (0..entry_count).step_by(500) {
+        let mut batch = WriteBatch::new();
+        batch.check(b"absent", None);
+        (start..start + 500).for_each(|index| _ = batch.get(create_key(index)));
+        let Ok(Response::Batch(BatchOutcome { applied: true, results })) =
+            cluster.execute(worker, Request::Batch(batch))
+        else {
+            panic!("the batch from index {start} has failed");
+        };
+        for (index, result) in (start..).zip(&results[1..]) {
+            assert_eq!(*result, Ok(Response::Value(Some(create_value(index)[..].into()))));
+        }
+    }
+    assert_eq!(cluster.get_statistics(worker).commits, commit_count);
+}
+
+#[test]
+fn a_batch_of_reads_and_checks_takes_no_space_and_works_in_a_full_pool() {
+    let (mut cluster, writer) = create_cluster(1, None);
+    let (reader, nodes_by_level) = (cluster.connect_worker(), cluster.check_pool().nodes_by_level);
+    read_entries(&mut cluster, reader, ENTRY_COUNT / 2);
+    assert_eq!(cluster.check_pool().nodes_by_level, nodes_by_level);
+    assert_eq!(cluster.network.get_event_count("read_only_batch_used_snapshot"), 0);
+    cluster.fill_pool(writer);
+    read_entries(&mut cluster, reader, ENTRY_COUNT);
+    cluster.finish();
+}
+
+#[test]
+fn a_batch_of_reads_works_on_shards_without_a_backup() {
+    let (mut cluster, worker) = create_cluster(1, None);
+    cluster.fill_pool(worker);
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let drain = async move |fabric| force_drain_server(&fabric, &addresses, &addresses[0]).await;
+    cluster.run_task(drain).unwrap();
+    cluster.network.kill_server(cluster.get_servers()[1]);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.check_pool().degraded_shards > 0);
+    let reader = cluster.connect_worker();
+    read_entries(&mut cluster, reader, ENTRY_COUNT);
+    cluster.check_history();
+}
+
+/// Runs rounds of `write_keys` on eight keys in different leaves, while a reader with one slow link reads all of them.
+/// Every batch must succeed. Returns the cluster, and the results of the batches.
+fn read_beside_writers(
+    (seed, seeded_bug): (u64, Option<SeededBug>),
+    mut write_keys: impl FnMut(&mut Cluster, [HostId; 2], &[Bytes], u64),
+) -> (Cluster, Vec<BatchOutcome>) {
+    let (mut cluster, first_writer) = create_cluster(seed, seeded_bug);
+    let [second_writer, reader] = [(); 2].map(|()| cluster.connect_worker());
+    let keys = Vec::from_iter((0..ENTRY_COUNT).step_by(2500).map(create_key));
+    let slow_server = cluster.get_servers()[seed as usize % 4];
+    cluster.network.set_link_delay(reader, slow_server, Duration::from_millis(2));
+    let mut tags = Vec::new();
+    for round in 0..150 {
+        write_keys(&mut cluster, [first_writer, second_writer], &keys, round);
+        tags.push(cluster.submit(reader, create_read_batch(&keys)));
+    }
+    let outcomes = tags.into_iter().map(|tag| match cluster.wait_for_completion(tag).result {
+        Ok(Response::Batch(outcome)) => outcome,
+        result => panic!("{result:?} answers a batch"),
+    });
+    let outcomes = outcomes.collect();
+    (cluster, outcomes)
+}
+
+/// Each key returns to its earlier bytes, so equal results of two lookups would prove nothing.
+#[test]
+fn a_batch_of_reads_sees_all_or_none_of_a_batch_that_alternates_between_two_states() {
+    let count_torn_reads = |seed, seeded_bug| {
+        let write_keys = |cluster: &mut Cluster, [writer, _]: [_; 2], keys: &[Bytes], round| {
+            let mut batch = WriteBatch::new();
+            keys.iter().for_each(|key| _ = batch.put(key, create_value(round % 2)));
+            cluster.execute(writer, Request::Batch(batch)).unwrap();
+            cluster.run_for(Duration::from_micros(300));
+        };
+        let (_, outcomes) = read_beside_writers((seed, seeded_bug), write_keys);
+        outcomes.iter().filter(|it| it.results.iter().any(|value| *value != it.results[0])).count()
+    };
+    assert_eq!((0..4).map(|seed| count_torn_reads(seed, None)).sum::<usize>(), 0);
+    assert!(
+        (0..4).any(|seed| count_torn_reads(seed, Some(SeededBug("skip-second-watch-token"))) > 0)
+    );
+}
+
+/// With two writers, the leaves have holders, which keep their locks between commits.
+#[test]
+fn a_batch_of_reads_is_linearizable_and_does_not_starve_beside_busy_single_writes() {
+    let mut events = [
+        RequiredEvent::new("read_only_batch_retried"),
+        RequiredEvent::new("read_only_batch_used_snapshot"),
+    ];
+    let mut is_linearizable = |seed, seeded_bug, writer_count: usize| {
+        let write_keys = |cluster: &mut Cluster, writers: [_; 2], keys: &[Bytes], round| {
+            for key in keys {
+                let value = create_value(ENTRY_COUNT + round);
+                let neighbor = create_put(&[key, &b"+"[..]].concat(), &value);
+                let tag = (writer_count > 1).then(|| cluster.submit(writers[1], neighbor));
+                execute_all(cluster, writers[0], [create_put(key, &value)]);
+                tag.inspect(|&tag| _ = cluster.wait_for_completion(tag));
+            }
+        };
+        let (mut cluster, _) = read_beside_writers((seed, seeded_bug), write_keys);
+        events.iter_mut().for_each(|event| event.observe_network(&cluster.network));
+        catch_unwind(AssertUnwindSafe(|| cluster.check_history())).is_ok()
+    };
+    assert!((0..4).all(|seed| is_linearizable(seed, None, 1) && is_linearizable(seed, None, 2)));
+    assert!((0..4).any(|seed| !is_linearizable(
+        seed,
+        Some(SeededBug("skip-second-watch-token")),
+        1
+    )));
+    assert!((0..4).any(|seed| !is_linearizable(seed, Some(SeededBug("watch-locked-node")), 2)));
+}

@@ -1,0 +1,44 @@
+//! Lookups that also name the leaf that decides their value, for [batches that only read](crate::batch).
+
+use farleaf_pool::layout::NodeId;
+
+use super::Reader;
+use super::envelope::FullValue;
+use super::lookup::StoredResult;
+use crate::format::overflow::decode_reference;
+use crate::request::{Bytes, Cause, Error};
+
+/// A value that a key has had during its lookup.
+pub(crate) struct LocatedValue {
+    pub(crate) value: Option<Bytes>,
+    /// The key has that value for as long as this leaf is unchanged. There is no such leaf if the value depends on
+    /// the anchor of a batch, if the leaf is frozen, or if its holder has answered.
+    pub(crate) leaf: Option<NodeId>,
+}
+
+impl Reader {
+    /// Returns `None` if the overflow nodes of the value were reused before they were read.
+    pub(crate) async fn read_located_value(
+        &self,
+        key: &[u8],
+    ) -> Result<Option<LocatedValue>, Error> {
+        let result = self.scheduler.start_stored_lookup(key).await;
+        let StoredResult { value, leaf } =
+            result.map_err(|_| Error::NotApplied(Cause::NoBackup))?;
+        let Some(stored) = value else { return Ok(Some(LocatedValue { value: None, leaf })) };
+        let reader = &self.scheduler.overflow_reader;
+        let _permit = match stored.as_stored().is_overflow() {
+            true => Some(reader.byte_permits.acquire(decode_reference(&stored.bytes).0).await),
+            false => None,
+        };
+        let (value, leaf) = match Box::pin(reader.envelopes.read_full_value(key, stored)).await {
+            None => return Ok(None),
+            Some(FullValue::Plain(value)) => (value, leaf),
+            Some(envelope) => {
+                let values = Box::pin(reader.envelopes.resolve_values(vec![(key, envelope)]));
+                (values.await.swap_remove(0)?, None)
+            }
+        };
+        Ok(Some(LocatedValue { value: value.map(Bytes::from_vec), leaf }))
+    }
+}
