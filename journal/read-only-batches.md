@@ -1,0 +1,30 @@
+# Batches that only read
+
+## Problem
+
+A batch of reads [split the leaves that it read](bug-read-only-batches-fill-pool.md). It must instead store nothing and block no writer, and still show one moment. Entries and blocks have no versions, and a release must run beside the previous one, whose writers would not maintain any.
+
+## Options
+
+Only the last was built, so the others have no measurements.
+
+| Option | Why not |
+| --- | --- |
+| Read all keys twice, and compare the values or the checksums | It is wrong. A batch that alternates two keys between two states can give both passes the same mixed result. |
+| A version in each block or lock word | A new format, and a cost on every commit. The leaf of a hot tail would still never validate. |
+| Change counters in the memory servers | They would serve more than the four verbs, and the wire would change. |
+| Lock all leaves, as a direct attempt does | A paused reader blocks writers, readers of popular keys exclude each other, and a hot leaf must be taken from its holder. |
+| Leave a token in the lock word of each leaf | Every free value of that word means a lease or an unresolved commit to the previous release. A crashed reader could make a leaf unavailable after a failover. |
+| Ask the holder for the stamp of a key | Stamps are times of arrival, and writes are applied in another order. It also needs a new message. |
+| A snapshot for every batch | Each suspends all writes for a round trip. |
+| **Validate by the clean words, and fall back to a shared snapshot** | |
+
+Writers of both releases already zero the clean word of an allocation group ahead of their first write under each lock, and readers of a slow primary already leave tokens there. So the validation costs writers nothing, and needs no recovery.
+
+## Limits
+
+The clean word covers 256 nodes, so any write to that megabyte defeats an attempt. Old leaves are seldom written, but a small busy pool and the newest leaves of a tail always need the snapshot, once two keys of the batch are there.
+
+No optimistic method can bound its attempts beside a writer of the same keys, so the fallback must either block writers or keep old versions. The snapshot does the second, after a suspension of one round trip. The pause between the snapshots of one worker grows with the number of workers, so that all of them together suspend the writes for at most a sixteenth of the time. Its mean is capped at 100 ms, since the batch must finish within its timeout. Beyond that, a memory server itself suspends its writes for at most half of the time.
+
+These snapshots have the priority of a dump. With that of RESP clients, one user who keeps 24 snapshots could fail the transactions of all others.
