@@ -56,6 +56,7 @@ pub struct Fabric {
     first_lookup_ends: RefCell<BTreeMap<String, Timestamp>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
     task_interruption_permille: Cell<u32>,
+    draw_step_delay: RefCell<Option<Box<dyn FnMut() -> Duration>>>,
     pub(crate) time_slice: TimeSlice,
     read_work_time: RefCell<Box<dyn FnMut() -> Duration>>,
 }
@@ -74,6 +75,7 @@ impl Fabric {
             first_lookup_ends: RefCell::default(),
             events: RefCell::default(),
             task_interruption_permille: Cell::new(0),
+            draw_step_delay: RefCell::default(),
             time_slice: TimeSlice::default(),
             read_work_time: RefCell::new(Box::new(Duration::default)),
         })
@@ -291,6 +293,23 @@ impl Fabric {
         cfg!(feature = "seeded-bugs")
             && self.task_interruption_permille.get() > 0
             && self.random.borrow_mut().u32(..1000) < self.task_interruption_permille.get()
+    }
+
+    /// Sets the source of the duration of each [`Fabric::delay_step`].
+    #[cfg(feature = "seeded-bugs")]
+    pub fn set_step_delays(&self, draw_step_delay: impl FnMut() -> Duration + 'static) {
+        self.draw_step_delay.replace(Some(Box::new(draw_step_delay)));
+    }
+
+    /// Lets the simulator suspend one task between a read and the write that depends on it, while the other tasks
+    /// and the lease of its worker continue. It returns at once without the `seeded-bugs` feature.
+    pub async fn delay_step(&self) {
+        let draw_delay = || self.draw_step_delay.borrow_mut().as_mut().map(|draw| draw());
+        if cfg!(feature = "seeded-bugs")
+            && let Some(delay) = draw_delay().filter(|delay| !delay.is_zero())
+        {
+            self.sleep(delay).await;
+        }
     }
 
     /// For the driver: moves the clock forward and wakes the timers that are due.

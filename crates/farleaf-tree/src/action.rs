@@ -33,6 +33,12 @@ const REPLACE: u8 = READ_VALUE | 3 << 3;
 const HAS_VALUE: u8 = 1 << 5;
 const RETURNS_PREVIOUS: u8 = 1 << 6;
 const IS_REDIRECTED: u8 = 1 << 7;
+/// The byte that follows the value of a `REPLACE`. Earlier releases ignore the last two bits, and so take both of those
+/// steps for a [`BatchStep::Replace`].
+const REPLACES_RECORD: u8 = 1;
+const STORES_ENVELOPE: u8 = 1 << 1;
+const COMMIT_STEP: u8 = 1 << 2;
+const RESTORE_STEP: u8 = 1 << 3;
 /// The flags of a read.
 const IS_BELOW: u8 = 1 << 3;
 const IS_BARRIER: u8 = 1 << 4;
@@ -130,8 +136,15 @@ impl<'a> Action<'a> {
             PREPARE => ConditionRef::BatchStep(BatchStep::Prepare),
             _ => {
                 let (flags, id) = (*stream.split_off_first()?, take_batch_id(stream)?);
-                let (is_committed, is_envelope) = (flags & 1 != 0, flags & 2 != 0);
-                ConditionRef::BatchStep(BatchStep::Replace { id, is_committed, is_envelope })
+                ConditionRef::BatchStep(match flags {
+                    COMMIT_STEP => BatchStep::Commit(id),
+                    RESTORE_STEP => BatchStep::Restore(id),
+                    _ => BatchStep::Replace {
+                        id,
+                        is_committed: flags & REPLACES_RECORD != 0,
+                        is_envelope: flags & STORES_ENVELOPE != 0,
+                    },
+                })
             }
         };
         let return_previous = tag & RETURNS_PREVIOUS != 0;
@@ -162,7 +175,7 @@ fn encode_tag(write: WriteRef<'_>, is_redirected: bool) -> u8 {
         ConditionRef::Equals(_) => EQUALS,
         ConditionRef::Increment(_) => INCREMENT,
         ConditionRef::BatchStep(BatchStep::Prepare) => PREPARE,
-        ConditionRef::BatchStep(BatchStep::Replace { .. }) => REPLACE,
+        ConditionRef::BatchStep(_) => REPLACE,
     };
     let flags = u8::from(value.is_some()) * HAS_VALUE
         + u8::from(return_previous) * RETURNS_PREVIOUS
@@ -181,12 +194,22 @@ fn encode_write(stream: &mut Vec<u8>, write: WriteRef<'_>, is_redirected: bool) 
     match condition {
         ConditionRef::Equals(expected) => push_string(stream, expected),
         ConditionRef::Increment(amount) => push_signed(stream, amount),
-        ConditionRef::BatchStep(BatchStep::Replace { id, is_committed, is_envelope }) => {
-            stream.push(u8::from(is_committed) | u8::from(is_envelope) << 1);
-            push_batch_id(stream, id);
-        }
+        ConditionRef::BatchStep(step) => push_step_operands(stream, step),
         _ => {}
     }
+}
+
+fn push_step_operands(stream: &mut Vec<u8>, step: BatchStep) {
+    let (flags, id) = match step {
+        BatchStep::Prepare => return,
+        BatchStep::Replace { id, is_committed, is_envelope } => {
+            (u8::from(is_committed) * REPLACES_RECORD + u8::from(is_envelope) * STORES_ENVELOPE, id)
+        }
+        BatchStep::Commit(id) => (COMMIT_STEP, id),
+        BatchStep::Restore(id) => (RESTORE_STEP, id),
+    };
+    stream.push(flags);
+    push_batch_id(stream, id);
 }
 
 /// The position of a valid action in a buffer of messages, and the facts that need no decoding.
@@ -314,6 +337,8 @@ mod tests {
                 is_committed: true,
                 is_envelope: false,
             }),
+            ConditionRef::BatchStep(BatchStep::Commit(id)),
+            ConditionRef::BatchStep(BatchStep::Restore(id)),
         ];
         let mut actions = vec![
             Action::ReadValue(b""),

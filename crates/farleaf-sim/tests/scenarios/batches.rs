@@ -1,5 +1,8 @@
 //! Atomic batches and counters: their owner fails at each step, they contend, and they reach their limits.
 
+mod cleanup;
+mod full_pools;
+
 use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
@@ -36,6 +39,7 @@ struct Stage {
     cluster: Cluster,
     owner: HostId,
     other: HostId,
+    tag: u64,
     value: Vec<u8>,
 }
 
@@ -57,8 +61,8 @@ impl Stage {
         }
         let mut batch = WriteBatch::new();
         batch.update(first, &value).delete(second).insert(third, &value);
-        cluster.submit(owner, Request::Batch(batch));
-        Self { cluster, owner, other, value }
+        let tag = cluster.submit(owner, Request::Batch(batch));
+        Self { cluster, owner, other, tag, value }
     }
 
     /// Returns the number of verbs that the owner needs for its batch.

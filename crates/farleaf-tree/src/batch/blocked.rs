@@ -1,5 +1,6 @@
 //! The writes and the batches that an envelope blocks. One task per key waits for the decision of its batch, and
-//! settles it. The task aborts a batch whose lease has ended, or that stays undecided for too long.
+//! settles it. The task aborts a batch whose lease has ended, or that stays undecided for too long. It outlasts its
+//! waiters for that, since each of them may give up earlier.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -32,6 +33,14 @@ struct Waiter {
     sender: Option<oneshot::Sender<Result<(), Error>>>,
 }
 
+/// The wait of a task for one undecided batch.
+struct BatchWait {
+    id: BatchId,
+    started_at: Timestamp,
+    /// The shortest of all requests that have waited for this batch, if any has.
+    abort_timeout: Option<Duration>,
+}
+
 pub(super) struct BlockedWrites {
     context: Rc<Context>,
     settler: Rc<Settler>,
@@ -51,7 +60,7 @@ impl BlockedWrites {
 
     /// Returns whether a request of this worker waits for `key`.
     pub(super) fn has_waiter(&self, key: &[u8]) -> bool {
-        self.queues.borrow().contains_key(key)
+        self.queues.borrow().get(key).is_some_and(|queue| !queue.is_empty())
     }
 
     /// Runs `prepare` as a step of `batch`. Returns `None` if its key has an envelope.
@@ -60,6 +69,7 @@ impl BlockedWrites {
         prepare: Write,
         batch: RequestId,
     ) -> Result<Option<Response>, Error> {
+        self.fabric.delay_step().await;
         match self.worker.pending.run_step(prepare, Some(batch)).await {
             Err(BLOCKED) => Ok(None),
             result => result.map(Some),
@@ -74,8 +84,7 @@ impl BlockedWrites {
     ) -> Result<(), Error> {
         let (sender, receiver) = oneshot::channel();
         self.add_waiter(key, batch, Some(sender));
-        let result = self.fabric.run_with_timeout(self.worker.options.timeout, receiver).await;
-        result.and_then(Result::ok).unwrap_or(Err(Error::NotApplied(Cause::Timeout)))
+        receiver.await.unwrap_or(Err(Error::NotApplied(Cause::Timeout)))
     }
 
     async fn receive_writes(self: Rc<Self>) {
@@ -133,7 +142,10 @@ impl BlockedWrites {
     async fn unblock_key(self: Rc<Self>, key: Bytes) {
         let (pending, mut wait) = (&self.worker.pending, None);
         loop {
-            match self.settle_key(&key, &mut wait).await {
+            let result = self.settle_key(&key, &mut wait).await;
+            let outlasts_waiters = result == Ok(false)
+                && wait.as_ref().is_some_and(|wait| wait.abort_timeout.is_some());
+            match result {
                 Ok(true) => self.resume_writes(&key),
                 Ok(false) => {}
                 Err(Error::OutcomeUnknown(_)) => self.session.back_off(0).await,
@@ -148,7 +160,7 @@ impl BlockedWrites {
                 }
             }
             self.with_queue(&key, |queue| queue.retain(|it| pending.is_pending(it.id)));
-            if self.with_queue(&key, |queue| queue.is_empty()) {
+            if !outlasts_waiters && self.with_queue(&key, |queue| queue.is_empty()) {
                 self.queues.borrow_mut().remove(&key);
                 return;
             }
@@ -156,17 +168,17 @@ impl BlockedWrites {
     }
 
     /// Returns whether `key` has been without an envelope. Otherwise it has aborted its batch or slept. `wait`
-    /// is the undecided batch of the previous call, and the time of its discovery.
-    async fn settle_key(
-        &self,
-        key: &[u8],
-        wait: &mut Option<(BatchId, Timestamp)>,
-    ) -> Result<bool, Error> {
+    /// is that of the previous call.
+    async fn settle_key(&self, key: &[u8], wait: &mut Option<BatchWait>) -> Result<bool, Error> {
         let Some(batch) = self.settler.settle_key(key).await? else { return Ok(true) };
         let now = self.fabric.get_time();
-        wait.take_if(|(id, _)| *id != batch.id);
-        let wait_time = now - wait.get_or_insert((batch.id, now)).1;
-        if self.should_abort(key, &batch, wait_time).await {
+        wait.take_if(|wait| wait.id != batch.id);
+        let wait =
+            wait.get_or_insert(BatchWait { id: batch.id, started_at: now, abort_timeout: None });
+        wait.abort_timeout =
+            wait.abort_timeout.into_iter().chain(self.get_abort_timeout(key)).min();
+        let wait_time = now - wait.started_at;
+        if self.should_abort(&batch, wait.abort_timeout.is_some_and(|it| wait_time >= it)).await {
             self.settler.decide_batch(&batch.anchor, batch.id).await?;
             self.settler.settle_key(key).await.map(|batch| batch.is_none())
         } else {
@@ -175,10 +187,10 @@ impl BlockedWrites {
         }
     }
 
-    async fn should_abort(&self, key: &[u8], batch: &UndecidedBatch, wait_time: Duration) -> bool {
+    async fn should_abort(&self, batch: &UndecidedBatch, is_overdue: bool) -> bool {
         if !self.session.directory.check_live(batch.id.lease).await {
             self.fabric.count_event("batch_of_ended_lease_aborted");
-        } else if wait_time >= self.get_abort_timeout(key) {
+        } else if is_overdue {
             self.fabric.count_event("overdue_batch_aborted");
         } else {
             return false;
@@ -188,19 +200,21 @@ impl BlockedWrites {
 
     /// Returns how long the waiters for `key` wait for the batch of a live lease. Overlapping batches queue behind each
     /// other with their lower keys held, so among them a long wait is no sign of a slow owner.
-    fn get_abort_timeout(&self, key: &[u8]) -> Duration {
-        let is_batch = |waiter: &Waiter| waiter.sender.is_some();
-        match self.with_queue(key, |queue| !queue.is_empty() && queue.iter().all(is_batch)) {
-            true => ABORT_TIMEOUT.max(self.worker.options.timeout / 2),
-            false => ABORT_TIMEOUT,
-        }
+    fn get_abort_timeout(&self, key: &[u8]) -> Option<Duration> {
+        let get_timeout = |waiter: &Waiter| match waiter.sender {
+            Some(_) => ABORT_TIMEOUT.max(self.worker.options.timeout / 2),
+            None => ABORT_TIMEOUT,
+        };
+        self.with_queue(key, |queue| queue.iter().map(get_timeout).min())
     }
 
     /// Starts the single writes to `key` again, and then the oldest batch, which would block all others.
     fn resume_writes(&self, key: &[u8]) {
         let pending = &self.worker.pending;
         self.with_queue(key, |queue| {
-            queue.retain(|waiter| pending.is_pending(waiter.id));
+            // An attempt that has been aborted leaves its request pending.
+            let has_left = |it: &Waiter| it.sender.as_ref().is_some_and(|it| it.is_canceled());
+            queue.retain(|waiter| pending.is_pending(waiter.id) && !has_left(waiter));
             queue
                 .iter()
                 .filter(|it| it.sender.is_none())

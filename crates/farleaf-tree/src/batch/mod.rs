@@ -10,7 +10,8 @@
 //!
 //! Any worker can abort a batch by unwrapping its pending envelope, and settle one that is decided. Each of those
 //! steps is conditional on the id of the batch, which no other attempt has. So an intent whose anchor lacks that id is
-//! aborted for good, and no answer depends on a lease or a clock (journal/atomic-batches.md).
+//! aborted for good, and no answer depends on a lease or a clock (journal/atomic-batches.md). An attempt can store
+//! several intents on one key, so a step that restores a previous value also requires that value.
 //!
 //! A *direct* attempt locks the leaves of a small batch instead of step 1, and needs no correction. Its intent is
 //! aborted only by a worker that has had the lock of its anchor since.
@@ -24,9 +25,11 @@
 //! | `evaluation` | The results and the new values of a batch |
 //! | `record` | The results that an idempotency key stores |
 //! | `blocked` | The writes that an envelope blocks, and when they abort its batch |
+//! | `cleanup` | Removing the envelopes of an attempt that has failed |
 //! | `settlement` | Finishing the batch of any envelope |
 
 mod blocked;
+mod cleanup;
 mod direct;
 mod evaluation;
 mod group;

@@ -3,6 +3,9 @@
 //!
 //! A single write is one step under the lock of its leaf. A commit of the direct attempt is two steps, between which
 //! its lease can end and a primary can be lost. Any actor may stop for good, since none has to be scheduled.
+//! [`stages`] has the model of withdrawals, cancellations and delayed removals.
+
+mod stages;
 
 use rustc_hash::FxHashSet;
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Notify, Semaphore};
 
+use super::cleanup::StoppedAttempt;
 use super::direct::{DirectOutcome, DirectWriter};
 use super::group::{BatchQueues, Group};
 use super::steps::{Interruption, StepWriter};
@@ -156,7 +157,9 @@ impl BatchOwner {
         let owner = self.clone();
         self.spawner.spawn(async move {
             if let DirectOutcome::Interrupted { id, anchor_index } = outcome {
-                Box::pin(owner.step_writer.remove_envelopes(id, &group.keys, anchor_index)).await;
+                let keys = &group.keys;
+                let attempt = StoppedAttempt { id, keys, anchor_index, is_anchor_in_flight: false };
+                Box::pin(attempt.remove_envelopes(&owner.step_writer.settler)).await;
             }
             owner.run_by_steps(&mut group).await;
             owner.yield_keys(&group).await;

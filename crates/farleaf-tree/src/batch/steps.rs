@@ -1,16 +1,18 @@
 //! The attempts that consist of single writes. They work on any keys, also on those that other workers hold.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{SeededBug, Timestamp};
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 
 use super::blocked::BlockedWrites;
+use super::cleanup::StoppedAttempt;
 use super::evaluation::{Change, DecidedValues};
 use super::group::{BatchResults, Group};
-use super::settlement::{Settler, create_replacement, is_applied};
+use super::settlement::{Settler, create_replacement, create_settling_step, is_applied};
 use crate::context::{Context, deref_to_context};
 use crate::entries::Effect;
 use crate::format::envelope::{Envelope, EnvelopeKind, encode_keys};
@@ -19,17 +21,16 @@ use crate::pending::RequestId;
 use crate::read::EnvelopeReader;
 use crate::request::{BatchId, BatchStep, Bytes, Cause, Condition, Error, Response, Write};
 
-/// After this many failures, the envelopes of an attempt are left to whoever meets them. Batches on an unreadable
-/// leaf would otherwise keep all permits.
-const MAX_REMOVAL_COUNT: usize = 3;
 /// For this long after a conflict, the stages of all batches grow by `STAGE_GROWTH` from one key on. That bounds the
 /// intents that are withdrawn again. Otherwise all keys after the anchor are one stage.
 const CONFLICT_MEMORY: Duration = Duration::from_millis(100);
 const STAGE_GROWTH: usize = 4;
+/// An attempt that waits for a key notices the failure of its request within this time, and frees its lower keys.
+const REQUEST_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct StepWriter {
     context: Rc<Context>,
-    settler: Rc<Settler>,
+    pub(super) settler: Rc<Settler>,
     blocked: Rc<BlockedWrites>,
     /// When a batch has last met the envelope of another.
     contended_at: Cell<Option<Timestamp>>,
@@ -48,6 +49,15 @@ struct Attempt<'a> {
     keys: &'a [Bytes],
     /// The encoded list of the anchor alone.
     anchor_list: Vec<u8>,
+    anchor_state: Cell<AnchorState>,
+}
+
+/// What an attempt knows of the step that stores its pending envelope.
+#[derive(Clone, Copy, PartialEq)]
+enum AnchorState {
+    NotApplied,
+    Unknown,
+    Applied,
 }
 
 /// Why an attempt has ended without a known decision of its owner.
@@ -58,9 +68,9 @@ pub(super) enum Interruption {
     Failed(Error),
 }
 
-impl Interruption {
+impl From<Error> for Interruption {
     /// Returns the consequence of the `error` of a step before the commit.
-    fn from_step_error(error: Error) -> Self {
+    fn from(error: Error) -> Self {
         match error {
             Error::OutcomeUnknown(Cause::HolderFailed) => Self::Aborted,
             Error::OutcomeUnknown(cause) => Self::Failed(Error::NotApplied(cause)),
@@ -89,7 +99,8 @@ impl StepWriter {
             return Ok(());
         };
         let anchor_list = encode_keys([&anchor[..]]);
-        let attempt = Attempt { owner: self, group, request, id, keys, anchor_list };
+        let anchor_state = Cell::new(AnchorState::NotApplied);
+        let attempt = Attempt { owner: self, group, request, id, keys, anchor_list, anchor_state };
         let result = match attempt.decide_batch().await {
             Ok(values) if attempt.unwrap_values(&values).await.is_ok() => return Ok(()),
             result => result.map(drop),
@@ -97,24 +108,12 @@ impl StepWriter {
         if let (Err(Interruption::Failed(error)), [_]) = (&result, &group.requests[..]) {
             group.fail_batch(request, error.clone());
         }
-        self.remove_envelopes(id, keys, 0).await;
-        result
-    }
-
-    /// Aborts or settles the attempt `id` in any state. Its owner must have stopped it.
-    pub(super) async fn remove_envelopes(&self, id: BatchId, keys: &[Bytes], anchor_index: usize) {
-        let try_removal = async || {
-            self.settler.decide_batch(&keys[anchor_index], id).await?;
-            let others = keys.iter().filter(|key| **key != keys[anchor_index]);
-            let results = join_all(others.map(|key| self.settler.settle_intent(key, id, false)));
-            results.await.into_iter().collect::<Result<(), _>>()
-        };
-        for _ in 0..MAX_REMOVAL_COUNT {
-            if try_removal().await.is_ok() {
-                break;
-            }
-            self.session.back_off(u32::MAX).await;
+        if attempt.anchor_state.get() != AnchorState::NotApplied {
+            let is_anchor_in_flight = attempt.anchor_state.get() == AnchorState::Unknown;
+            let stopped = StoppedAttempt { id, keys, anchor_index: 0, is_anchor_in_flight };
+            stopped.remove_envelopes(&self.settler).await;
         }
+        result
     }
 }
 
@@ -122,7 +121,7 @@ impl Attempt<'_> {
     /// Commits the batches, and completes them.
     async fn decide_batch(&self) -> Result<DecidedValues, Interruption> {
         let predicted = self.group.predict_changes();
-        let previous = self.wrap_values(&predicted).await.map_err(Interruption::from_step_error)?;
+        let previous = self.wrap_values(&predicted).await?;
         let (results, values) = self.group.evaluate_batches(previous);
         if results.is_empty() {
             return Err(Interruption::Aborted);
@@ -139,7 +138,7 @@ impl Attempt<'_> {
     ///
     /// It wraps the keys in ascending *stages*, each in parallel. It waits for a key only while it has no higher one,
     /// so batches cannot deadlock.
-    async fn wrap_values(&self, changes: &[Change]) -> Result<Vec<Option<Bytes>>, Error> {
+    async fn wrap_values(&self, changes: &[Change]) -> Result<Vec<Option<Bytes>>, Interruption> {
         let (owner, key_count) = (self.owner, self.keys.len());
         let mut previous = Vec::with_capacity(key_count);
         let is_parallel = owner.fabric.has_bug(SeededBug("intent-before-anchor"));
@@ -159,8 +158,11 @@ impl Attempt<'_> {
             has_waited = previous.len() < end;
             if has_waited {
                 owner.contended_at.set(Some(owner.fabric.get_time()));
+                let has_withdrawn = values.as_slice().iter().any(Option::is_some);
                 self.withdraw_intents((previous.len() + 1..).zip(values)).await?;
-                owner.blocked.wait_for_key(&self.keys[previous.len()], self.request).await?;
+                let confirm_pending =
+                    async { if has_withdrawn { self.confirm_pending().await } else { Ok(()) } };
+                try_join(confirm_pending, self.wait_for_key(previous.len())).await?;
                 owner.contended_at.set(Some(owner.fabric.get_time()));
             }
             stage_size = match has_waited {
@@ -172,6 +174,39 @@ impl Attempt<'_> {
         Ok(previous)
     }
 
+    /// Fails if the attempt has been aborted. A worker may then have read an intent that has since been withdrawn, in
+    /// order to remove it. In a holder of an earlier release that removal would match a new intent with the same id.
+    async fn confirm_pending(&self) -> Result<(), Interruption> {
+        if self.owner.fabric.has_bug(SeededBug("restore-stale-value"))
+            || self.owner.settler.check_pending(&self.keys[0], self.id).await?
+        {
+            return Ok(());
+        }
+        self.owner.fabric.count_event("abort_noticed_after_withdrawal");
+        Err(Interruption::Aborted)
+    }
+
+    /// Waits for the key at `index`, for as long as the request is pending. A batch whose lease has ended may block
+    /// all later keys too, which would take one wait each.
+    async fn wait_for_key(&self, index: usize) -> Result<(), Interruption> {
+        let StepWriter { blocked, settler, context, .. } = self.owner;
+        let (fabric, worker) = (&context.fabric, &context.worker);
+        let abandoned_count = settler.abandoned_count.get();
+        let mut wait = pin!(async {
+            blocked.wait_for_key(&self.keys[index], self.request).await?;
+            if settler.abandoned_count.get() != abandoned_count {
+                Box::pin(settler.settle_abandoned_keys(&self.keys[index + 1..])).await;
+            }
+            Ok(())
+        });
+        while worker.pending.is_pending(self.request) {
+            if let Some(result) = fabric.run_with_timeout(REQUEST_CHECK_INTERVAL, &mut wait).await {
+                return result;
+            }
+        }
+        Err(Error::NotApplied(Cause::Cancelled).into())
+    }
+
     /// Restores the keys at the indexes of `values` that are wrapped.
     async fn withdraw_intents(
         &self,
@@ -181,7 +216,7 @@ impl Attempt<'_> {
             self.owner.fabric.count_event("intent_withdrawn");
             self.owner
                 .settler
-                .unwrap_value(&self.keys[index], (self.id, false), value.as_deref())
+                .unwrap_value(&self.keys[index], BatchStep::Restore(self.id), value.as_deref())
                 .await
                 .map(drop)
         };
@@ -203,7 +238,15 @@ impl Attempt<'_> {
                 condition: Condition::BatchStep(BatchStep::Prepare),
                 return_previous: true,
             };
-            match self.owner.blocked.run_prepare(write, self.request).await? {
+            let result = self.owner.blocked.run_prepare(write, self.request).await;
+            if index == 0 {
+                self.anchor_state.set(match &result {
+                    Ok(Some(response)) if is_applied(response) => AnchorState::Applied,
+                    Err(error) if error.may_have_applied() => AnchorState::Unknown,
+                    _ => AnchorState::NotApplied,
+                });
+            }
+            match result? {
                 None => return Ok(None),
                 Some(Response::Written { applied: true, previous, .. }) => {
                     return Ok(Some(previous));
@@ -223,6 +266,11 @@ impl Attempt<'_> {
         Bytes::from_vec(Envelope { kind, id: self.id, keys, effect, previous }.encode())
     }
 
+    /// Returns the step that replaces an envelope of this attempt with another.
+    fn create_rewrite_step(&self) -> BatchStep {
+        BatchStep::Replace { id: self.id, is_committed: false, is_envelope: true }
+    }
+
     async fn correct_intents(
         &self,
         DecidedValues { previous, changes }: &DecidedValues,
@@ -232,8 +280,8 @@ impl Attempt<'_> {
             self.owner.fabric.count_event("intent_corrected");
             let (effect, previous) = (changes[index].get_effect(), previous[index].as_deref());
             let intent = Some(self.encode_envelope(index, effect, previous));
-            let write = create_replacement(&self.keys[index], (self.id, false), intent, true);
-            let response = self.run_step(write).await.map_err(Interruption::from_step_error)?;
+            let write = create_replacement(&self.keys[index], self.create_rewrite_step(), intent);
+            let response = self.run_step(write).await?;
             is_applied(&response).then_some(()).ok_or(Interruption::Aborted)
         };
         let indexes = (1..changes.len()).filter(|&index| changes[index] != predicted[index]);
@@ -248,11 +296,16 @@ impl Attempt<'_> {
         results: &BatchResults,
     ) -> Result<(), Interruption> {
         let (pending, fabric) = (&self.owner.worker.pending, &self.owner.fabric);
+        fabric.delay_step().await;
         self.group.begin_commit(results).then_some(()).ok_or(Interruption::Aborted)?;
         let record = values.encode_record(self.id, self.keys, 0);
-        let is_record = record.is_some();
+        let step = match (&record, &values.changes[0]) {
+            (Some(_), _) => self.create_rewrite_step(),
+            (None, Change::Value(_)) => BatchStep::Commit(self.id),
+            (None, Change::None) => BatchStep::Restore(self.id),
+        };
         let value = record.map(Bytes::from_vec).or_else(|| values.get_value(0).map(copy_bytes));
-        let commit = create_replacement(&self.keys[0], (self.id, false), value, is_record);
+        let commit = create_replacement(&self.keys[0], step, value);
         let parents = results.iter().map(|result| result.request);
         let interruption = match pending.run_step(commit, parents).await {
             Ok(response) if is_applied(&response) => return Ok(()),
@@ -264,7 +317,7 @@ impl Attempt<'_> {
                 {
                     self.group.fail_batch(result.request, error.clone());
                 }
-                Interruption::from_step_error(error)
+                Interruption::from(error)
             }
         };
         self.group.cancel_commit(results);
@@ -273,6 +326,7 @@ impl Attempt<'_> {
 
     /// Runs a step that fails with the request.
     async fn run_step(&self, write: Write) -> Result<Response, Error> {
+        self.owner.fabric.delay_step().await;
         self.owner.worker.pending.run_step(write, Some(self.request)).await
     }
 
@@ -280,7 +334,8 @@ impl Attempt<'_> {
     async fn unwrap_values(&self, values: &DecidedValues) -> Result<(), Error> {
         let unwrap_value = async |index: usize| {
             let (key, value) = (&self.keys[index], values.get_value(index));
-            self.owner.settler.unwrap_value(key, (self.id, index == 0), value).await.map(drop)
+            let step = create_settling_step(self.id, index == 0);
+            self.owner.settler.unwrap_value(key, step, value).await.map(drop)
         };
         let results = join_all((1..self.keys.len()).map(unwrap_value)).await;
         results.into_iter().collect::<Result<(), _>>()?;

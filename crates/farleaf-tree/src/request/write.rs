@@ -47,7 +47,7 @@ impl BatchId {
 pub enum BatchStep {
     /// The key has no envelope. The value of the write is one, which gets the current value as its previous one.
     Prepare,
-    /// The key has an envelope of batch `id`.
+    /// The key has an envelope of batch `id`. A plain value is that of a committed batch, whose envelopes never change.
     Replace {
         /// The batch.
         id: BatchId,
@@ -56,6 +56,11 @@ pub enum BatchStep {
         /// Whether the value of the write is an envelope too.
         is_envelope: bool,
     },
+    /// The key has the pending envelope of this batch. The value of the write is new data, and commits the batch.
+    Commit(BatchId),
+    /// The key has a pending envelope or an intent of this batch, whose previous value is that of the write. The id
+    /// alone does not identify an intent, since its owner may withdraw it and wrap a later value.
+    Restore(BatchId),
 }
 
 /// A conditional change of one key.
@@ -157,12 +162,14 @@ impl WriteRef<'_> {
         )
     }
 
-    /// Returns whether it replaces an envelope with a plain value, which a full pool must not refuse.
+    /// Returns whether it replaces an envelope with a value from that envelope, which a full pool must not refuse.
     #[inline(always)]
     pub(crate) fn removes_envelope(&self) -> bool {
         matches!(
             self.condition,
-            ConditionRef::BatchStep(BatchStep::Replace { is_envelope: false, .. })
+            ConditionRef::BatchStep(
+                BatchStep::Replace { is_envelope: false, .. } | BatchStep::Restore(_)
+            )
         )
     }
 

@@ -89,8 +89,10 @@ impl<'a> Evaluation<'a> {
         }
         let [old_length, length] = [stored, value].map(|it| Some(it?.bytes.len()));
         changes.insert_count += usize::from(stored.is_none() && value.is_some());
-        changes.has_grown |= length > old_length && !write.removes_envelope();
-        changes.has_overwrite |= stored.is_some() && value.is_some();
+        if !write.removes_envelope() {
+            changes.has_grown |= length > old_length;
+            changes.has_overwrite |= stored.is_some() && value.is_some();
+        }
         changes.freed_bytes += count_freed_bytes(write.key, old_length, length);
         self.edits.push(Edit { key: write.key, value });
     }

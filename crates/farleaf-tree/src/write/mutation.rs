@@ -62,12 +62,19 @@ pub(super) fn compute_effect<'a>(
         true => Effect::for_value(write.value),
         false => Effect::None,
     };
+    let find_envelope = |id, is_committed| {
+        let envelope = current.filter(|_| is_envelope).and_then(Envelope::decode);
+        envelope.filter(|it| it.id == id && (it.kind == EnvelopeKind::Committed) == is_committed)
+    };
     let effect = match write.condition {
         ConditionRef::BatchStep(BatchStep::Replace { id, is_committed, .. }) => {
-            let envelope = current.filter(|_| is_envelope).and_then(Envelope::decode);
-            apply_if(envelope.is_some_and(|envelope| {
-                envelope.id == id && (envelope.kind == EnvelopeKind::Committed) == is_committed
-            }))
+            apply_if(find_envelope(id, is_committed).is_some())
+        }
+        ConditionRef::BatchStep(BatchStep::Commit(id)) => {
+            apply_if(find_envelope(id, false).is_some())
+        }
+        ConditionRef::BatchStep(BatchStep::Restore(id)) => {
+            apply_if(find_envelope(id, false).is_some_and(|it| it.previous == write.value))
         }
         _ if is_envelope => return (Effect::None, Outcome::Rejected(Rejection::Blocked)),
         ConditionRef::Always => apply_if(true),
@@ -116,8 +123,25 @@ fn wrap_value<'a>(bytes: &'a [u8], current: Option<&[u8]>, arena: &'a Bump) -> E
 
 #[cfg(test)]
 mod tests {
+    use farleaf_fabric::LeaseId;
+
     use super::*;
-    use crate::request::{Condition, Write};
+    use crate::format::envelope::encode_keys;
+    use crate::request::{BatchId, Condition, Write};
+
+    #[test]
+    fn a_restore_step_requires_the_previous_value_of_the_intent() {
+        let (id, keys) = (BatchId::new(LeaseId(1), 1, false), &encode_keys([&b"anchor"[..]]));
+        let (kind, effect) = (EnvelopeKind::Intent, Effect::Store(b"stale"));
+        let intent = Envelope { kind, id, keys, effect, previous: Some(b"current") }.encode();
+        for value in [None, Some(&b"stale"[..]), Some(b"current")] {
+            let condition = ConditionRef::BatchStep(BatchStep::Restore(id));
+            let write = WriteRef { key: b"key", value, condition, return_previous: false };
+            let is_applied =
+                apply_mutation(&write, Some(&intent), true, &Bump::new()).0.is_applied();
+            assert_eq!(is_applied, value == Some(b"current"));
+        }
+    }
 
     #[test]
     fn a_mutation_has_an_effect_only_if_its_condition_holds() {

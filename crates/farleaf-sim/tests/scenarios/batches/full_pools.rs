@@ -1,0 +1,69 @@
+//! Batches leave the reserve of a full pool to deletes, and no delete fails behind the removal of their envelopes.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use farleaf_tree::{Bytes, Error, MAX_VALUE_BYTES, Request, WriteBatch};
+
+use super::run_batch;
+use crate::support::{create_options, execute_all};
+
+/// Returns a pool that has been full, and from which `value_count` of the largest values have been deleted.
+fn create_nearly_full_pool(value_count: usize) -> (Cluster, HostId) {
+    let mut cluster = Cluster::new(1, create_options(None, 8));
+    let worker = cluster.connect_worker();
+    let keys = cluster.fill_pool(worker);
+    execute_all(&mut cluster, worker, keys[..value_count].iter().map(|key| create_delete(key)));
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, worker)
+}
+
+/// Returns a batch that stores `key_count` adjacent keys, and its keys.
+fn create_batch(round: usize, key_count: usize, value_bytes: usize) -> (WriteBatch, Vec<Bytes>) {
+    let create_key = |index| Bytes::from_slice(format!("z{round:04}:{index:02}").as_bytes());
+    let (mut batch, keys) = (WriteBatch::new(), Vec::from_iter((0..key_count).map(create_key)));
+    keys.iter().for_each(|key| _ = batch.put(key, vec![1; value_bytes]));
+    (batch, keys)
+}
+
+#[test]
+fn batches_of_one_key_store_no_more_than_puts() {
+    let counts = [false, true].map(|is_batch| {
+        let (mut cluster, worker) = create_nearly_full_pool(2);
+        let is_stored = |&round: &usize| {
+            let (batch, keys) = create_batch(round, 1, 8000);
+            let put = create_put(&keys[0], &[1; 8000]);
+            cluster.execute(worker, if is_batch { Request::Batch(batch) } else { put }).is_ok()
+        };
+        let count = (0..).take_while(is_stored).count();
+        cluster.finish();
+        count
+    });
+    assert!(counts[0] > 0 && counts[0] == counts[1], "{counts:?}");
+}
+
+/// The largest values take many nodes at their removal. The others move from overflow nodes into a leaf, which splits.
+#[test]
+fn no_delete_fails_behind_a_batch_that_has_taken_the_last_free_nodes() {
+    let mut event = RequiredEvent::new("envelope_removal_repeated");
+    for (free_count, key_count, value_bytes) in [(11, 10, MAX_VALUE_BYTES), (2, 32, 1020)] {
+        let (mut cluster, worker) = create_nearly_full_pool(free_count);
+        let (other, mut stored_count) = (cluster.connect_worker(), 0);
+        for round in 0..6 {
+            let (batch, keys) = create_batch(round, key_count, value_bytes);
+            stored_count +=
+                usize::from(run_batch(&mut cluster, worker, &batch) != Err(Error::PoolFull));
+            let deleter = [worker, other][round % 2];
+            cluster.execute(deleter, create_delete(&keys[0])).unwrap();
+            execute_all(&mut cluster, deleter, keys.iter().map(|key| create_delete(key)));
+            cluster.run_for(Duration::from_secs(2));
+        }
+        assert!(
+            stored_count >= 2,
+            "{stored_count} batches with {value_bytes} bytes have committed"
+        );
+        event.observe_network(&cluster.network);
+        assert_eq!(cluster.finish().batch_keys, 0);
+    }
+}
