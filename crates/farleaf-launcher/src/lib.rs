@@ -10,6 +10,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod machine_memory;
 mod process;
 pub mod proxy;
 pub mod units;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use farleaf_fabric::Zone;
 
+pub use machine_memory::{MachineMemory, measure_machine_memory};
 pub use process::{Process, StopMode, get_cpu_seconds};
 
 /// The environment variable that stands for `--data-dir`.

@@ -1,5 +1,7 @@
 //! How much memory a benchmark needs, and how much the machine has.
 
+use farleaf_launcher::measure_machine_memory;
+
 use crate::arguments::count_cores;
 use crate::plan::Plan;
 use crate::workload::{Mix, Workload};
@@ -23,12 +25,7 @@ const SEARCH_MEMORY_SHARE: f64 = 0.5;
 const DEFAULT_DATA_BYTES_PER_CORE: f64 = 34e6;
 
 pub(super) fn get_available_bytes() -> u64 {
-    let mut system = sysinfo::System::new();
-    system.refresh_memory();
-    let limit = system
-        .cgroup_limits()
-        .map_or(u64::MAX, |limits| limits.total_memory.saturating_sub(limits.rss));
-    system.available_memory().min(limit)
+    measure_machine_memory().map_or(0, |memory| memory.available_bytes)
 }
 
 /// Returns the default history size: a million 34-byte entries per core, if memory allows.

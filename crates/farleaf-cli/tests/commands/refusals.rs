@@ -92,3 +92,30 @@ fn a_memory_server_refuses_a_capacity_above_its_memory_limit() {
     create_command(&["memory", "--listen=127.0.0.1:0", "--no-save", "--capacity=100TiB"])
         .expect_failure(1, "100.0 TiB, but the memory limit");
 }
+
+/// A private mount namespace shows the files of a systemd unit with `MemoryMax=96M`. No cgroup changes.
+#[test]
+fn a_memory_server_finds_the_memory_limit_of_its_own_cgroup() {
+    const SCRIPT: &str = r#"
+        mkdir -p root/system.slice/unit
+        echo memory >root/cgroup.controllers
+        echo max >root/system.slice/memory.max
+        (cd root/system.slice/unit; echo 'anon 0' >memory.stat; echo 0 >memory.current; echo 100663296 >memory.max)
+        echo 0::/system.slice/unit >cgroup
+        echo "1 0 0:1 / $PWD/root rw - cgroup2 cgroup2 rw" >mountinfo
+        mount --bind cgroup /proc/$$/cgroup
+        mount --bind mountinfo /proc/$$/mountinfo
+        exec "$0" memory --listen=127.0.0.1:0 --no-save --capacity=256MiB --token-file=missing"#;
+    let create_unshare = |arguments: &[&str]| {
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--mount", "--map-root-user"]).args(arguments);
+        command
+    };
+    if !create_unshare(&["true"]).status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: this machine permits no user namespace");
+    }
+    let directory = tempfile::tempdir().unwrap();
+    create_unshare(&["sh", "-ec", SCRIPT, env!("CARGO_BIN_EXE_farleaf")])
+        .current_dir(&directory)
+        .expect_failure(1, "the memory limit of this machine or container is 96.0 MiB");
+}
