@@ -39,7 +39,7 @@ impl Endpoints for MemoryEndpoints {
             ("used_scratch_slots", "Leases that are not released", leases.len() as u64),
             ("scratch_slots", "The limit of used_scratch_slots", info.scratch_slot_count.into()),
             ("snapshots", "Snapshots that are not released", snapshot_count as u64),
-            ("snapshot_bytes", "The memory of their copies", snapshot_bytes as u64),
+            ("snapshot_bytes", "The memory of their copies and tables", snapshot_bytes as u64),
             (
                 "snapshot_limit_bytes",
                 "The limit of snapshot_bytes",

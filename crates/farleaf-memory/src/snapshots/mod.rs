@@ -72,7 +72,7 @@ impl Snapshots {
         now.0 < self.resumed_at.load(Relaxed)
     }
 
-    /// Returns the number of snapshots, and the bytes of their copies.
+    /// Returns the number of snapshots, and the bytes of their copies and tables.
     pub(crate) fn measure_usage(&self) -> (usize, usize) {
         let list = self.read_list();
         (list.len(), sum_used_bytes(&list))

@@ -25,6 +25,10 @@ pub(super) struct PreservedRanges {
     ranges: Vec<Range<usize>>,
     /// One entry per granule of the data region.
     table: Words,
+    /// One bit per page of `table`, which is set before that page is written and so takes memory.
+    written_pages: Box<[AtomicU64]>,
+    written_page_count: AtomicUsize,
+    page_bytes: usize,
     copies: Words,
     /// The used granules of `copies`, without the first.
     copy_count: AtomicUsize,
@@ -46,9 +50,14 @@ impl PreservedRanges {
             byte_ranges.iter().map(|range| convert_offset(range.start)..convert_offset(range.end)),
         );
         ranges.sort_unstable_by_key(|range| range.start);
+        let (table_bytes, page_bytes) = (granule_count * WORD_BYTES, rustix::param::page_size());
+        let bitmap_length = table_bytes.div_ceil(page_bytes * u64::BITS as usize);
         Ok(Self {
             ranges,
-            table: Words::map_sparse(granule_count * WORD_BYTES)?,
+            table: Words::map_sparse(table_bytes)?,
+            written_pages: (0..bitmap_length).map(|_| 0.into()).collect(),
+            written_page_count: 0.into(),
+            page_bytes,
             copies: Words::map_sparse(GRANULE_BYTES + max_bytes)?,
             copy_count: 0.into(),
             has_changed: false.into(),
@@ -56,8 +65,10 @@ impl PreservedRanges {
         })
     }
 
+    /// Returns the memory of the copies and of the table.
     pub(super) fn get_used_bytes(&self) -> usize {
         self.copy_count.load(Relaxed) * GRANULE_BYTES
+            + self.written_page_count.load(Relaxed) * self.page_bytes
     }
 
     pub(super) fn has_changed(&self) -> bool {
@@ -110,7 +121,17 @@ impl PreservedRanges {
                 .zip(source)
                 .for_each(|(target, word)| target.store(word.load(Relaxed), Relaxed));
         }
+        self.count_table_page(granule);
         _ = self.table[granule].compare_exchange(UNCHANGED, entry, SeqCst, SeqCst);
+    }
+
+    /// Counts the page of the table that has the entry of `granule`, unless it has been counted.
+    fn count_table_page(&self, granule: usize) {
+        let page_index = granule * WORD_BYTES / self.page_bytes;
+        let (word, bit) = (&self.written_pages[page_index / 64], 1 << (page_index % 64));
+        if word.load(Relaxed) & bit == 0 && word.fetch_or(bit, Relaxed) & bit == 0 {
+            self.written_page_count.fetch_add(1, Relaxed);
+        }
     }
 
     /// Appends the preserved `words` of `data` to `output`. Returns `false` if some are not preserved.
@@ -144,11 +165,15 @@ impl PreservedRanges {
     /// Returns the memory to the kernel. A large amount takes long, so another thread does that in parts.
     pub(super) fn release_memory(self) {
         const PART_BYTES: usize = 4 << 20;
-        let used_bytes = self.get_used_bytes().min(self.copies.len() * WORD_BYTES);
-        if used_bytes > PART_BYTES {
+        if self.get_used_bytes() > PART_BYTES {
             let release_parts = move || {
-                for end in (PART_BYTES..=used_bytes).step_by(PART_BYTES) {
-                    self.copies.zero(end - PART_BYTES..end);
+                let copy_bytes = self.get_used_bytes().min(self.copies.len() * WORD_BYTES);
+                let table_bytes = self.table.len() * WORD_BYTES;
+                for (words, byte_count) in [(&self.copies, copy_bytes), (&self.table, table_bytes)]
+                {
+                    for end in (PART_BYTES..=byte_count).step_by(PART_BYTES) {
+                        words.zero(end - PART_BYTES..end);
+                    }
                 }
             };
             // At a limit on threads, this one drops the mappings.

@@ -10,7 +10,7 @@ use farleaf_fabric::control::{
 };
 use farleaf_fabric::wire::{PACKET_BYTES, Verb};
 use farleaf_fabric::{Epoch, SnapshotId, Timestamp};
-use farleaf_memory::{Connection, Execution, Memory, Request, Step};
+use farleaf_memory::{Connection, Execution, Memory, MemoryOptions, Request, Step};
 use fastrand::Rng;
 
 use crate::support::*;
@@ -40,6 +40,11 @@ fn read_snapshot(
     length: usize,
 ) -> Vec<u8> {
     client.run_verbs(&[Verb::ReadSnapshot { snapshot, offset, length }]).unwrap()
+}
+
+/// Returns the memory of the table entries for `byte_count` changed bytes, which begin a page of the table.
+fn count_table_bytes(byte_count: usize) -> usize {
+    (byte_count / 64).next_multiple_of(rustix::param::page_size())
 }
 
 fn create_filled_memory() -> (Arc<Memory>, Connection) {
@@ -169,7 +174,7 @@ fn the_largest_snapshot_ends_at_the_limit_on_memory_and_the_write_goes_on() {
     assert_eq!(client.run_call(Call::RenewSnapshot { snapshot: FIRST }), refusal);
     assert_eq!(read_snapshot(&mut client, FIRST, 0, 8), [0; 8]);
     assert_eq!(read_snapshot(&mut client, SECOND, 1 << 20, 8), [1; 8]);
-    assert_eq!(memory.measure_snapshots(), (2, 256 << 10));
+    assert_eq!(memory.measure_snapshots(), (2, (256 << 10) + count_table_bytes(256 << 10)));
 }
 
 #[test]
@@ -183,19 +188,36 @@ fn a_snapshot_of_low_priority_ends_before_a_larger_one() {
     let refusal = Answer::Refused(Refusal::SnapshotOutOfMemory);
     assert_eq!(client.run_call(Call::RenewSnapshot { snapshot: SECOND }), refusal);
     assert_eq!(read_snapshot(&mut client, FIRST, 0, 8), [1; 8]);
-    assert_eq!(memory.measure_snapshots(), (2, 768 << 10));
+    assert_eq!(memory.measure_snapshots(), (2, (768 << 10) + count_table_bytes(768 << 10)));
 }
 
 #[test]
-fn zeros_and_bytes_outside_the_ranges_take_no_memory() {
+fn zeros_and_bytes_outside_the_ranges_take_no_copy() {
     let memory = create_memory();
     let mut client = connect(&memory).with_lease(1);
     client.write_bytes(locate_data(RANGE_BYTES as u64), &[1; 8]);
     create_snapshot(&mut client, FIRST);
     assert_eq!(read_snapshot(&mut client, FIRST, RANGE_BYTES as u64, 8), [0; 8]);
     (0..4).for_each(|index| client.write_bytes(locate_data(index << 20), &[2; 1 << 20]));
-    assert_eq!(memory.measure_snapshots(), (1, 0));
+    assert_eq!(memory.measure_snapshots(), (1, count_table_bytes(RANGE_BYTES)));
     assert_eq!(read_snapshot(&mut client, FIRST, 0, 8), [0; 8]);
+}
+
+#[test]
+fn writes_to_unused_space_end_snapshots_whose_tables_exceed_the_limit() {
+    let max_bytes = 3 * count_table_bytes(RANGE_BYTES);
+    let snapshot_bytes = Some(max_bytes as u64);
+    let options = MemoryOptions { snapshot_bytes, ..*create_memory().get_options() };
+    let memory = Memory::new(options, INCARNATION).unwrap();
+    let mut client = connect(&memory).with_lease(1);
+    (0..8).for_each(|id| create_snapshot(&mut client, SnapshotId(id)));
+    for offset in (0..RANGE_BYTES as u64).step_by(32 << 10) {
+        client.write_bytes(locate_data(offset), &[2; 8]);
+    }
+    let is_live = |&id: &u64| {
+        client.run_call(Call::RenewSnapshot { snapshot: SnapshotId(id) }) == Answer::Done
+    };
+    assert_eq!(((0..8).filter(is_live).count(), memory.measure_snapshots().1), (3, max_bytes));
 }
 
 #[test]
