@@ -264,3 +264,46 @@ fn a_commit_that_is_rolled_forward_reaches_the_mirror_of_its_shard() {
     assert!(cluster.network.get_event_count("commit_rolled_forward") > 0);
     cluster.finish();
 }
+
+/// The primary resumes from its disk before the last step of a commit, and the backup is lost. The worker has crashed
+/// either before that step, or after the acknowledgement. Returns what the next worker reads, and the ends of the logs
+/// of the other servers at the crash.
+fn read_after_loss_of_both_copies(is_acknowledged: bool) -> (Vec<u8>, Vec<u64>) {
+    let mut cluster = create_cluster(4, None);
+    let ([primary, backup], _) = locate_first_shard(&mut cluster, ROOT);
+    let writer = cluster.connect_worker();
+    cluster.execute(writer, create_put(b"key", b"old")).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let put = cluster.submit(writer, create_put(b"key", b"new"));
+    let get_log = |it: &Cluster, server| {
+        let log = it.network.get_memory(server).unwrap().get_log().unwrap();
+        (log.get_end_position(), log.get_durable_position())
+    };
+    let (backup_position, _) = get_log(&cluster, backup);
+    cluster.wait_until(|it| get_log(it, backup).1 > backup_position);
+    let snapshot = cluster.network.copy_disk(primary);
+    if is_acknowledged {
+        cluster.wait_for_completion(put).result.unwrap();
+    }
+    cluster.kill_host(writer, Crash::Immediate);
+    let others = cluster.get_servers().into_iter().filter(|it| ![primary, backup].contains(it));
+    let other_positions = others.map(|server| get_log(&cluster, server).0).collect();
+    cluster.network.kill_server(backup);
+    cluster.network.resume_server(primary, snapshot.as_ref());
+    let reader = cluster.connect_worker();
+    (get_value(&mut cluster, reader, b"key").unwrap().to_vec(), other_positions)
+}
+
+/// The first run has only tolerated faults, so the pool must serve the old value. The second leaves the same logs.
+#[test]
+fn a_dropped_write_whose_backup_is_lost_looks_like_an_interrupted_commit() {
+    assert_eq!(read_after_loss_of_both_copies(false), read_after_loss_of_both_copies(true));
+}
+
+/// journal/bug-dropped-write-and-lost-backup.md
+#[test]
+#[should_panic(expected = "known issue: the loss of the backup hides a dropped write")]
+fn a_dropped_write_whose_backup_is_lost_is_detected() {
+    let (value, _) = read_after_loss_of_both_copies(true);
+    assert!(value != b"old", "known issue: the loss of the backup hides a dropped write");
+}
