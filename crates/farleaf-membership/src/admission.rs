@@ -1,6 +1,8 @@
 //! Turns the server at an address into an empty server that the pool has claimed, unless the pool can use
 //! the replicas that it has from an earlier membership.
 
+mod backoff;
+
 use std::cell::RefCell;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use farleaf_fabric::{Epoch, Incarnation, Link, SeededBug};
 use farleaf_layout::NODE_BYTES;
 use futures::future::{try_join, try_join_all};
 
+pub(super) use self::backoff::ReadmissionBackoff;
 use super::change::Change;
 use super::configuration::{FormerMember, Member};
 use super::contact::{Contact, limit_request, list_leases, send_call};

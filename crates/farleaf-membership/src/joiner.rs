@@ -18,6 +18,7 @@ use futures::stream::FuturesUnordered;
 
 use self::evicted::LastLocations;
 use self::relocation::AgreedAddresses;
+use super::admission::ReadmissionBackoff;
 use super::attempt::{Attempt, Mode};
 use super::avoidance::Verdicts;
 use super::commit_log::CommitLog;
@@ -59,6 +60,7 @@ pub struct Joiner {
     pub(super) known_starts: KnownStarts,
     pub(super) verdicts: Verdicts,
     pub(super) veto: Veto,
+    pub(super) readmission_backoff: ReadmissionBackoff,
     /// The addresses in the failure domain of the last member that has been silent for a session, each until
     /// it has passed a large frame.
     pub(super) silent_addresses: RefCell<BTreeSet<String>>,
@@ -102,6 +104,7 @@ impl Joiner {
             identity,
             verdicts: Verdicts::default(),
             veto: Veto::default(),
+            readmission_backoff: ReadmissionBackoff::default(),
             silent_addresses: RefCell::default(),
             commit_log: RefCell::default(),
             suspects: RefCell::default(),

@@ -32,8 +32,8 @@ pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
 pub(super) const ROLLED_FORWARD_START_WORD: Address = CLAIM_WORD.add_offset(1280);
 /// On the first member: the lease that rolls members forward, or 0.
 pub(super) const ROLL_FORWARD_LOCK: Address = CLAIM_WORD.add_offset(1288);
-/// Takes the writes of [`transfer_probe`]. Nothing depends on its content.
-const PROBE_AREA: Address = CLAIM_WORD.add_offset(1536);
+/// Takes the writes of probes. Nothing depends on its content.
+pub(super) const PROBE_AREA: Address = CLAIM_WORD.add_offset(1536);
 const PROBE_AREA_BYTES: usize = 512;
 /// One word for each `start_slot`.
 const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);

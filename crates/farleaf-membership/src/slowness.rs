@@ -18,7 +18,7 @@ use super::contact::Contact;
 use super::error::JoinError;
 use super::heartbeat::wait_for_tick_within;
 use super::lease::{Lease, OpenLink, PartialLease};
-use super::metadata::{CLAIM_WORD, wait_for_verb};
+use super::metadata::{PROBE_AREA, wait_for_verb};
 use super::report::{Report, Votes, read_reports};
 
 /// A reply is late after this time and this many times the median.
@@ -77,12 +77,13 @@ async fn find_distant_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
     Some(index)
 }
 
-/// Returns the shortest of a few round trips of `link`.
+/// Returns the shortest of a few round trips of `link`. Each changes a word, so it includes a sync of the log.
 async fn measure_round_trip(fabric: &Fabric, link: &Link) -> Result<Duration, JoinError> {
     let mut shortest = Duration::MAX;
     for _ in 0..SAMPLE_COUNT {
         let started_at = fabric.get_time();
-        wait_for_verb(link, link.read(CLAIM_WORD, 0)).await?;
+        let addend = u64::from(!fabric.has_bug(SeededBug("probe-without-sync")));
+        wait_for_verb(link, link.fetch_and_add(PROBE_AREA, addend)).await?;
         shortest = shortest.min(fabric.get_time() - started_at);
     }
     Ok(shortest)

@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
-use farleaf_layout::{GROUP_NODES, NodeId};
+use farleaf_layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use futures::future::{select_all, try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::configuration::{Configuration, Progress, Purpose, Transfer};
 use super::copy::{
-    GroupCopy, GroupState, Mirror, get_group_marker, list_incomplete_groups, remove_commit_marks,
+    GroupCopy, GroupState, Mirror, get_group_marker, get_link, list_incomplete_groups,
+    remove_commit_marks,
 };
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
@@ -377,13 +378,34 @@ impl Transfers {
             self.work_added.wait_until(|| !self.unclaimed.borrow().is_empty()).await;
             let table = self.unclaimed.borrow_mut().pop_front().expect("the queue is not empty");
             // Each of the steps of a copy would otherwise wait for the pace of its link.
-            let _suspension = self.lease.fabric.suspend_pace();
+            let suspension = self.lease.fabric.suspend_pace();
+            if self.is_writable(table) {
+                continue;
+            }
             let copies = self.list_urgent_copies(table).map(async |it| it.complete_group().await);
-            if !self.is_writable(table) && !try_join_all(copies).await?.contains(&None) {
+            let node_counts = try_join_all(copies).await?;
+            drop(suspension);
+            if !node_counts.contains(&None) {
                 self.lease.fabric.count_event("group_copied_for_writer");
                 self.mark_group_copied(table);
             }
+            for (copy, node_count) in self.list_urgent_copies(table).zip(node_counts) {
+                self.wait_for_target(copy.transfer, node_count.unwrap_or(0)).await;
+            }
         }
+    }
+
+    /// Waits for the time that `node_count` copied nodes take at the write rate of the target of `transfer`.
+    /// Returns whether that has limited the rate.
+    async fn wait_for_target(&self, transfer: &Transfer, node_count: usize) -> bool {
+        let (fabric, link) = (&self.lease.fabric, get_link(&self.lease, transfer.target));
+        let (mut byte_count, mut is_limited) = ((node_count * NODE_BYTES) as u64, false);
+        while byte_count > 0
+            && let Some(granted_bytes) = fabric.wait_for_write_grant([link].into_iter()).await
+        {
+            (byte_count, is_limited) = (byte_count.saturating_sub(granted_bytes), true);
+        }
+        is_limited
     }
 
     fn mark_group_copied(&self, table: NodeId) {
@@ -536,7 +558,12 @@ impl Transfers {
             self.lease.fabric.sleep(interval).await;
             Ok(table)
         };
-        let complete_group = async |table| self.wait_for_group(transfer, table).await.map(drop);
+        let complete_group = async |table| {
+            let node_count = self.wait_for_group(transfer, table).await?;
+            // The concurrent copies share the rate.
+            self.wait_for_target(transfer, GROUP_CONCURRENCY * node_count).await;
+            Ok(())
+        };
         let tables = stream::iter(tables).then(wait_for_interval);
         tables.try_for_each_concurrent(GROUP_CONCURRENCY, complete_group).await
     }
@@ -556,12 +583,13 @@ impl Transfers {
             let node_count: usize = try_join_all(copies).await?.into_iter().sum();
             let elapsed = fabric.get_time() - started_at;
             let paced_time = interval * node_count as u32 / GROUP_NODES;
-            concurrency = match elapsed > MAX_MIRROR_WAIT {
+            let is_limited = self.wait_for_target(transfer, node_count).await;
+            concurrency = match is_limited || elapsed > MAX_MIRROR_WAIT {
                 true => 1,
                 false if elapsed < paced_time => concurrency,
                 false => (2 * concurrency).min(MAX_MIRROR_CONCURRENCY),
             };
-            fabric.sleep(paced_time.saturating_sub(elapsed)).await;
+            fabric.sleep(started_at + paced_time - fabric.get_time()).await;
         }
         Ok(())
     }

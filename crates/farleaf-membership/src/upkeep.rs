@@ -284,7 +284,7 @@ impl Upkeep {
             configuration.find_stale_member(evicted.incarnation)?;
             let address = &joiner.locate_evicted(&self.lease, evicted).await;
             let incarnation = prepare_catch_up(&self.lease, address).await.ok()??;
-            let is_usable = self.check_candidate(index, address).await.ok()?;
+            let is_usable = self.check_candidate(joiner, index, address).await.ok()?;
             is_usable.then(|| (evicted.address.clone(), incarnation))
         };
         while self.proposal.borrow().is_none()
@@ -309,8 +309,17 @@ impl Upkeep {
     }
 
     /// Returns whether the evicted server at `index`, which runs at `address`, is fast enough and has no veto.
-    async fn check_candidate(&self, index: usize, address: &str) -> Result<bool, JoinError> {
+    async fn check_candidate(
+        &self,
+        joiner: &Joiner,
+        index: usize,
+        address: &str,
+    ) -> Result<bool, JoinError> {
         let fabric = &self.lease.fabric;
+        if joiner.readmission_backoff.is_delayed(&self.lease, index) {
+            fabric.count_event("readmission_delayed");
+            return Ok(false);
+        }
         // A slow member is better than a pool that would not survive another loss, unless it is
         // evicted again at once.
         let accepts_slow = !tolerates_loss(&self.lease.configuration)
@@ -333,6 +342,7 @@ impl Upkeep {
     /// Moved members get their addresses first, since one may run at an evicted address.
     async fn readmit_servers(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
+        joiner.readmission_backoff.record_configuration(&self.lease);
         let relocation = joiner.agreed_addresses.prepare_relocation(&self.lease).await;
         if relocation.is_none() && configuration.permits_early_catch_up() {
             self.readmit_stale_members(joiner).await?;
@@ -351,7 +361,7 @@ impl Upkeep {
         let catch_ups = CatchUps::default();
         let probe = async |(index, evicted): (usize, &EvictedServer)| {
             let address = &joiner.locate_evicted(&self.lease, evicted).await;
-            if self.check_candidate(index, address).await? {
+            if self.check_candidate(joiner, index, address).await? {
                 let change = prepare_readmission(&self.lease, &evicted.address, address).await?;
                 self.propose_unless_proposing(catch_ups.join_change(&self.lease, change).await);
             }

@@ -30,6 +30,9 @@ const MAX_SCAN_WEIGHT: usize = 256;
 /// The request of a result is prefetched while this many results before it become completions.
 const RESULT_PREFETCH_DISTANCE: usize = 8;
 
+/// About the bytes that a write adds to a log besides its key and its value.
+const WRITE_OVERHEAD_BYTES: usize = 128;
+
 /// Names a request for as long as it is pending.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RequestId {
@@ -86,6 +89,22 @@ struct PendingRequest {
     is_step: bool,
 }
 
+#[inline]
+fn estimate_write_bytes(request: &Request) -> u64 {
+    let count_bytes = |write: &Write| {
+        WRITE_OVERHEAD_BYTES + write.key.len() + write.value.as_ref().map_or(0, |it| it.len())
+    };
+    let byte_count = match request {
+        Request::Write(write) => count_bytes(write),
+        Request::Batch(batch) => {
+            batch.get_operations().iter().filter_map(|it| it.get_write()).map(count_bytes).sum()
+        }
+        Request::Load(entries) => entries.get_byte_count(),
+        _ => 0,
+    };
+    byte_count as u64
+}
+
 struct Step {
     sender: oneshot::Sender<Result<Response, Error>>,
     /// The step fails with the last of these requests, and with any of them until it may have taken effect.
@@ -133,6 +152,8 @@ struct State {
     refused_at: Option<Timestamp>,
     /// Indexed by [`Lane`].
     running_weights: [usize; 2],
+    /// The sum of [`estimate_write_bytes`] of the requests that have started.
+    started_write_bytes: u64,
     /// Those of the current session.
     lost_ranges: Option<Rc<LostRanges>>,
     /// Whether the current session refuses every request, because of a restore by another process.
@@ -299,6 +320,12 @@ impl PendingTable {
         self.state.borrow().running_weights[lane as usize]
     }
 
+    /// Returns about the bytes that all started requests have added to one copy of the index.
+    #[inline]
+    pub(crate) fn get_started_write_bytes(&self) -> u64 {
+        self.state.borrow().started_write_bytes
+    }
+
     /// Adds a request whose timeout began at `started_at`.
     #[inline]
     pub(crate) fn add_request(
@@ -462,15 +489,20 @@ impl PendingTable {
         };
         let (lane, _) =
             *pending.running.insert((Lane::for_request(&pending.request), weight as u16));
+        state.started_write_bytes += estimate_write_bytes(&pending.request);
         state.running_weights[lane as usize] += weight;
-
         true
     }
 
     /// Reverses [`PendingTable::mark_running`], and returns the lane of the request if it is pending.
     pub(crate) fn mark_waiting(&self, id: RequestId) -> Option<Lane> {
         let state = &mut *self.state.borrow_mut();
-        let (lane, weight) = state.find_mut(id)?.running.take()?;
+        let pending = state.find_mut(id)?;
+        let (lane, weight) = pending.running.take()?;
+        // A batch runs without a further start.
+        if !matches!(pending.request, Request::Batch(_)) {
+            state.started_write_bytes -= estimate_write_bytes(&pending.request);
+        }
         state.running_weights[lane as usize] -= usize::from(weight);
         Some(lane)
     }

@@ -5,6 +5,7 @@
 //! confirms its end position. Every reply tells the client which position it depends on, so a crash
 //! loses only changes that no client has relied on.
 
+mod backpressure;
 mod checkpoint;
 mod pages;
 mod peer_positions;
@@ -13,15 +14,16 @@ mod recorder;
 mod stamps;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
 use farleaf_fabric::control::LogPosition;
+use farleaf_fabric::{SeededBug, Timestamp};
 
+pub use backpressure::{Backpressure, CHECKPOINT_START_SHARE, LogLimits};
 pub use checkpoint::{Checkpoint, Replay};
 pub use pages::{DirtyPages, PAGE_BYTES};
 use peer_positions::PeerPositions;
@@ -30,6 +32,8 @@ pub(crate) use record::{ControlRecord, Record};
 pub(crate) use recorder::{Dependencies, Recorder};
 use stamps::Stamps;
 
+/// A record that is not durable after once or twice this time shows that the disk has stalled.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const NO_PANIC: &str = "no thread panics with a lock of the log";
 
 /// The end of the log. Its lock covers a change and its record, so the log has the order of the memory.
@@ -69,7 +73,14 @@ pub struct RedoLog {
     /// The position of the [`Tail`] at the end of the latest frame or control record.
     flushed_position: Aligned<AtomicU64>,
     durable_position: AtomicU64,
+    /// The end of the log at the stall check before the last one.
+    overdue_position: AtomicU64,
+    /// The time of the last stall check, and the end of the log then.
+    stall_check: Mutex<(Timestamp, u64)>,
+    /// These three are the [`LogLimits`].
     position_limit: AtomicU64,
+    write_limit: AtomicU64,
+    write_rate: AtomicU32,
     wakers: Aligned<Mutex<Vec<Waker>>>,
     /// It changes only with the lock of `wakers`.
     wake_count: AtomicU64,
@@ -92,7 +103,11 @@ impl RedoLog {
             appended: Condvar::new(),
             flushed_position: Aligned(position.into()),
             durable_position: position.into(),
+            overdue_position: 0.into(),
+            stall_check: Mutex::default(),
             position_limit: u64::MAX.into(),
+            write_limit: u64::MAX.into(),
+            write_rate: 0.into(),
             wakers: Aligned(Mutex::default()),
             wake_count: 0.into(),
             stamps: Stamps::new(position),
@@ -143,17 +158,55 @@ impl RedoLog {
         self.wake_all();
     }
 
-    /// Combines [`RedoLog::confirm_position`] and [`RedoLog::set_position_limit`], and wakes each event loop once.
-    pub(crate) fn confirm_with_limit(&self, position: u64, position_limit: u64) {
-        self.position_limit.store(position_limit, Release);
+    /// Combines [`RedoLog::confirm_position`] with new `limits`, and wakes each event loop once.
+    pub fn confirm_with_limits(&self, position: u64, limits: LogLimits) {
+        self.position_limit.store(limits.position_limit, Release);
+        let bugs = [SeededBug("no-log-backpressure"), SeededBug("ignore-full-log")];
+        if !bugs.into_iter().any(|bug| self.has_bug(bug)) {
+            self.write_limit.store(limits.write_limit, Release);
+            self.write_rate.store(limits.write_rate, Release);
+        }
         self.confirm_position(position);
     }
 
     /// Returns whether new frames must wait for a higher [`RedoLog::set_position_limit`].
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.flushed_position.0.load(Acquire) >= self.position_limit.load(Acquire)
+        self.has_reached(&self.position_limit)
+    }
+
+    /// Returns whether a new frame must wait for higher limits. `changes_data` tells whether it changes the data region.
+    #[inline]
+    pub fn blocks_frame(&self, changes_data: bool) -> bool {
+        self.is_full() || changes_data && self.has_reached(&self.write_limit)
+    }
+
+    #[inline]
+    fn has_reached(&self, limit: &AtomicU64) -> bool {
+        self.flushed_position.0.load(Acquire) >= limit.load(Acquire)
             && !self.has_bug(SeededBug("ignore-full-log"))
+    }
+
+    /// Returns [`LogLimits::write_rate`].
+    #[inline]
+    pub fn get_write_rate(&self) -> u32 {
+        self.write_rate.load(Acquire)
+    }
+
+    /// Notes which records should be durable by now. The driver calls it with each check of the leases.
+    pub fn check_stall(&self, now: Timestamp) {
+        let (checked_at, position) = &mut *self.stall_check.lock().expect(NO_PANIC);
+        if now - *checked_at >= STALL_CHECK_INTERVAL && !self.has_bug(SeededBug("hide-disk-stall"))
+        {
+            self.overdue_position.store(*position, Release);
+            (*checked_at, *position) = (now, self.flushed_position.0.load(Acquire));
+        }
+    }
+
+    /// Returns the position that the log should have made durable, if its disk has stalled.
+    #[inline]
+    pub(crate) fn get_overdue_position(&self) -> Option<u64> {
+        Some(self.overdue_position.load(Acquire)).filter(|&it| it > self.get_durable_position())
     }
 
     /// Wakes `waker` once, after the next confirmation or the next limit. The caller checks its

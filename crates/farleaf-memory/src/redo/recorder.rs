@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farleaf_fabric::wire::{LogTrailer, MAX_UNSYNCED_RANGES, Verb, encode_notice};
+use farleaf_fabric::wire::{LogTrailer, MAX_UNSYNCED_RANGES, Verb, encode_rate_notice};
 use farleaf_fabric::{Address, Region, SeededBug, StartId};
 
 use super::{Record, RedoLog, Tail};
@@ -21,6 +21,8 @@ pub(crate) struct Dependencies {
     unsynced_results: Vec<Range<usize>>,
     /// The positions of the replies that the client does not know to be durable, in ascending order.
     awaited_positions: VecDeque<u64>,
+    /// The write rate in the last notice.
+    announced_rate: u32,
 }
 
 impl Dependencies {
@@ -58,6 +60,8 @@ impl Dependencies {
         body_start: usize,
         output: &mut Vec<u8>,
     ) {
+        // No client can join a server with a stalled disk. So it falls silent also to those that only read.
+        self.position = self.position.max(log.get_overdue_position().unwrap_or(0));
         let durable_position = log.get_durable_position();
         self.remove_awaited_positions(durable_position);
         if self.position > self.awaited_positions.back().copied().unwrap_or(durable_position) {
@@ -74,11 +78,18 @@ impl Dependencies {
         !self.awaited_positions.is_empty()
     }
 
-    /// Appends a notice if a reply has become durable.
-    pub(crate) fn append_notice(&mut self, log: &RedoLog, output: &mut Vec<u8>) {
-        let durable_position = log.get_durable_position();
-        if self.remove_awaited_positions(durable_position) {
-            output.extend_from_slice(&encode_notice(durable_position));
+    pub(crate) fn get_announced_rate(&self) -> u32 {
+        self.announced_rate
+    }
+
+    /// Appends a notice if a reply has become durable, if the write rate has doubled, or if `is_forced`. A client
+    /// that waits for its rate sends no frame, so no reply would tell it of a higher one.
+    pub(crate) fn append_notice(&mut self, log: &RedoLog, is_forced: bool, output: &mut Vec<u8>) {
+        let (durable_position, rate) = (log.get_durable_position(), log.get_write_rate());
+        let has_doubled = self.announced_rate > 0 && (rate == 0 || rate / 2 >= self.announced_rate);
+        if self.remove_awaited_positions(durable_position) || has_doubled || is_forced {
+            self.announced_rate = rate;
+            output.extend_from_slice(&encode_rate_notice(durable_position, rate));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,6 +13,8 @@ use super::volume::{Device, Volume};
 use crate::redo::PAGE_BYTES;
 
 const LOCK_FILE_NAME: &str = "lock";
+/// The unit of `st_blocks`.
+const STAT_BLOCK_BYTES: u64 = 512;
 
 pub(crate) struct LockedDirectory {
     path: PathBuf,
@@ -92,20 +94,42 @@ struct DiskFile {
     durable_file: File,
 }
 
+impl DiskFile {
+    /// Allocates `length` bytes at `offset`, of which `missing_bytes` have no space yet.
+    fn allocate_missing_bytes(
+        &self,
+        offset: u64,
+        length: u64,
+        missing_bytes: u64,
+    ) -> io::Result<()> {
+        // A failed `fallocate` would first fill the disk, which other servers may share.
+        let volume = rustix::fs::fstatvfs(&self.file)?;
+        let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+        let result = if free_bytes < missing_bytes {
+            let message = format!("the disk has {free_bytes} free bytes");
+            Err(io::Error::new(io::ErrorKind::StorageFull, message))
+        } else {
+            match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length) {
+                // Such a file system reports a full disk at a later write.
+                Err(Errno::OPNOTSUPP) => Ok(()),
+                result => result.map_err(io::Error::from),
+            }
+        };
+        result.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot allocate {missing_bytes} bytes: {error}"))
+        })
+    }
+}
+
 impl Device for DiskFile {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut length = 0;
-        while length < buffer.len() && length.is_multiple_of(PAGE_BYTES) {
-            match self.file.read_at(&mut buffer[length..], offset + length as u64)? {
-                0 => break,
-                byte_count => length += byte_count,
-            }
-        }
-        Ok(length)
+        let length = buffer.len().min(self.get_length()?.saturating_sub(offset) as usize);
+        let read_part = |start, part: &mut [u8]| self.file.read_at(part, offset + start as u64);
+        fill_buffer(buffer, length, read_part).map(|()| length)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -117,23 +141,55 @@ impl Device for DiskFile {
     }
 
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
-        // A failed `fallocate` would first fill the disk, which other servers may share.
-        let volume = rustix::fs::fstatvfs(&self.file)?;
-        let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
-        if free_bytes < length {
-            let message = format!("the disk has {free_bytes} free bytes");
-            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
-        }
-        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length) {
-            // Such a file system reports a full disk at a later write.
-            Err(Errno::OPNOTSUPP) => Ok(()),
-            result => Ok(result?),
+        self.allocate_missing_bytes(offset, length, length)
+    }
+
+    fn allocate_holes(&self) -> io::Result<()> {
+        let metadata = self.file.metadata()?;
+        match metadata.len().saturating_sub(metadata.blocks() * STAT_BLOCK_BYTES) {
+            0 => Ok(()),
+            missing_bytes => self.allocate_missing_bytes(0, metadata.len(), missing_bytes),
         }
     }
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
+}
+
+/// Fills at least `length` bytes of `buffer` with `read_part`, which takes an offset in `buffer` and may return fewer
+/// bytes than it could. The file has those bytes, so no error has the kind that stands for a truncated image.
+fn fill_buffer(
+    buffer: &mut [u8],
+    length: usize,
+    mut read_part: impl FnMut(usize, &mut [u8]) -> io::Result<usize>,
+) -> io::Result<()> {
+    let mut start = 0;
+    while start < length {
+        let end = match read_part(start, &mut buffer[start..]) {
+            Ok(0) => return Err(io::Error::other("a read has ended before the end of the file")),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            result => start + result?,
+        };
+        // `O_DIRECT` needs an aligned offset, so a partial page is read again.
+        let page_start = end - end % PAGE_BYTES;
+        start = if end < length && page_start > start { page_start } else { end };
+    }
+    Ok(())
+}
+
+/// Returns a function that fails once `path` no longer names its present file, which the caller keeps open.
+pub(crate) fn watch_path(path: PathBuf) -> io::Result<impl Fn() -> io::Result<()> + Send> {
+    let read_identity = move || fs::metadata(&path).map(|it| (it.dev(), it.ino()));
+    let identity = read_identity()?;
+    Ok(move || match read_identity().map_err(|error| error.kind()) {
+        Ok(current) if current != identity => Err(io::Error::other("the file has been replaced")),
+        Err(io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Err(io::Error::other("the file has been removed or moved"))
+        }
+        // Another error tells nothing about the file.
+        _ => Ok(()),
+    })
 }
 
 /// On a file system without `O_DIRECT` the same writes pass through the page cache.
@@ -158,4 +214,35 @@ fn create_empty_file(path: &Path) -> io::Result<File> {
 
 fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_and_interrupted_reads_fill_the_buffer() {
+        let file = Vec::from_iter((0..5 * PAGE_BYTES + 100).map(|index| (index % 251) as u8));
+        for max_length in [1, 100, PAGE_BYTES, PAGE_BYTES + 24, 3 * PAGE_BYTES - 24] {
+            let (mut buffer, mut call_count) = (vec![0; 8 * PAGE_BYTES], 0);
+            let read_part = |start: usize, part: &mut [u8]| {
+                assert!(max_length < PAGE_BYTES || start.is_multiple_of(PAGE_BYTES));
+                call_count += 1;
+                if call_count % 3 == 0 {
+                    return Err(io::ErrorKind::Interrupted.into());
+                }
+                let length = max_length.min(file.len() - start);
+                part[..length].copy_from_slice(&file[start..][..length]);
+                Ok(length)
+            };
+            fill_buffer(&mut buffer, file.len(), read_part).unwrap();
+            assert!(buffer.starts_with(&file), "{max_length}");
+        }
+    }
+
+    #[test]
+    fn a_read_without_bytes_inside_the_file_is_no_damage() {
+        let error = fill_buffer(&mut [0; PAGE_BYTES], PAGE_BYTES, |_, _| Ok(0)).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::Other);
+    }
 }

@@ -55,7 +55,7 @@ impl Image {
         Ok(image)
     }
 
-    /// Gives the new `memory` the contents of the image and a log, and writes nothing.
+    /// Gives the new `memory` the contents of the image and a log, and changes no byte of the file.
     pub(crate) fn load(device: Arc<dyn Device>, memory: &Memory) -> Result<Self, ImageError> {
         // The previous process may have ended during a write, which is visible but not durable.
         device.sync()?;
@@ -64,6 +64,7 @@ impl Image {
         if device.get_length()? <= root.layout.locate_slot(root.slot_count) {
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
         }
+        device.allocate_holes()?;
         let (checkpointer, mut replay) = Checkpointer::load(device.clone(), root, memory)?;
         let load_time = started_at.elapsed();
         let mut ring = LogRing::new(device, &root.layout, root.replay_start);

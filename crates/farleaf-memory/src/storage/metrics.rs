@@ -14,6 +14,7 @@ pub(crate) struct StorageMetrics {
     pub(super) log_written_bytes: Counter,
     pub(super) log_used_bytes: Gauge<u64, AtomicU64>,
     pub(super) log_limit_bytes: Gauge<u64, AtomicU64>,
+    pub(super) write_rate_limit: Gauge<u64, AtomicU64>,
     pub(super) checkpoints: Counter,
     pub(super) checkpoint_written_bytes: Counter,
 }
@@ -25,6 +26,7 @@ impl StorageMetrics {
             log_written_bytes: Counter::default(),
             log_used_bytes: Gauge::default(),
             log_limit_bytes: Gauge::default(),
+            write_rate_limit: Gauge::default(),
             checkpoints: Counter::default(),
             checkpoint_written_bytes,
         }
@@ -39,6 +41,8 @@ impl StorageMetrics {
         registry.register("log_used_bytes", help, self.log_used_bytes);
         let help = "The log_used_bytes at which all frames wait for the end of a checkpoint";
         registry.register("log_limit_bytes", help, self.log_limit_bytes);
+        let help = "Bytes per second that each worker may write while the disk lags, otherwise 0";
+        registry.register("write_rate_limit_bytes", help, self.write_rate_limit);
         let help = "Completed checkpoints, each of which frees the redo log before its start";
         registry.register("checkpoints", help, self.checkpoints);
         let help = "Bytes of pages and page tables that checkpoints have written to the disk";

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use rayon::ThreadPoolBuilder;
 
 use self::error::ImageError;
-use self::file_system::LockedDirectory;
+use self::file_system::{LockedDirectory, watch_path};
 use self::image::ImagePlan;
 pub(crate) use self::metrics::StorageMetrics;
 pub use self::startup::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME};
@@ -63,7 +63,9 @@ impl Storage {
             io_threads.install(|| startup::open_image(&directory, plan, &create_memory)).map_err(
                 |error| add_context(describe_start_error(error), "cannot open", &image_path),
             )?;
-        let writers = Writers::start(memory.clone(), image, loop_count, io_threads)?;
+        let check_path = watch_path(image_path.clone())
+            .map_err(|error| add_context(error, "cannot open", &image_path))?;
+        let writers = Writers::start(memory.clone(), image, loop_count, io_threads, check_path)?;
         Ok((memory, Self { writers, directory, image_path }))
     }
 

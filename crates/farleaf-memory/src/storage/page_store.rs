@@ -114,11 +114,8 @@ impl PageStore {
         }
         let start = self.device.get_length()?.min(self.layout.locate_slot(self.get_slot_count()));
         let end = self.layout.locate_slot(slot_count);
-        write_trailer(&*self.device, end)
-            .and_then(|()| self.device.allocate(start, end - start))
-            .map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot allocate {} bytes: {error}", end - start))
-        })?;
+        write_trailer(&*self.device, end)?;
+        self.device.allocate(start, end - start)?;
         self.add_free_slots(slot_count);
         Ok(())
     }

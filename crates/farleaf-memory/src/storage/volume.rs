@@ -32,6 +32,8 @@ pub(crate) trait Device: Send + Sync {
     fn write_durably(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Reserves disk space for `length` bytes at `offset`, without writing them.
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()>;
+    /// Reserves disk space for the parts of the file that have none, as in a sparse copy.
+    fn allocate_holes(&self) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }
 

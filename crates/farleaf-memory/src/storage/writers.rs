@@ -15,20 +15,19 @@ use super::log_ring::LogRing;
 use super::metrics::StorageMetrics;
 use super::root::LogPoint;
 use crate::memory::Memory;
-use crate::redo::RedoLog;
+use crate::redo::{Backpressure, CHECKPOINT_START_SHARE, RedoLog};
 
-/// Frames wait while this many bytes of records are not durable, which bounds the memory at a stalled disk.
-const MAX_UNSYNCED_BYTES: u64 = 16 << 20;
 /// The space for the headers and the padding of the blocks that are written while frames wait.
 const PADDING_RESERVE_BYTES: u64 = 1 << 20;
-/// A checkpoint begins when this share of the usable ring is used, and is paced to end at the second share.
-const CHECKPOINT_START_SHARE: f64 = 0.5;
-const CHECKPOINT_END_SHARE: f64 = 0.8;
+/// A checkpoint is paced to end when this share of the usable ring is used. Writers then stay within their grant.
+const CHECKPOINT_END_SHARE: f64 = 0.75;
 /// A checkpoint writes a batch at least this often, so that it ends even if the log does not grow.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
 /// After this time without a record, the log writer seals the log and notices a stop.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 const NO_PANIC: &str = "no thread panics with the state of the writers";
+
+type PathCheck<'a> = &'a dyn Fn() -> io::Result<()>;
 
 struct State {
     /// The offset of the block at which a replay would start.
@@ -39,6 +38,7 @@ struct State {
     awaited_position: u64,
     /// The used share of the ring that the checkpoint thread waits for.
     awaited_share: Option<f64>,
+    backpressure: Backpressure,
     is_stopping: bool,
     failure: Option<io::Error>,
 }
@@ -67,26 +67,30 @@ pub(crate) struct Writers {
 
 impl Writers {
     /// `loop_count` is the number of event loops. The writes of a checkpoint run on `io_threads`.
+    /// `check_path` fails if the next start would not find the image.
     pub(crate) fn start(
         memory: Arc<Memory>,
         Image { ring, checkpointer }: Image,
         loop_count: usize,
         io_threads: ThreadPool,
+        check_path: impl Fn() -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let root = checkpointer.get_root();
         let reserve_bytes =
             memory.get_options().get_max_log_overrun(loop_count) + PADDING_RESERVE_BYTES;
+        let usable_bytes = root.layout.log_bytes - reserve_bytes.min(root.layout.log_bytes / 2);
         let state = State {
             head_offset: root.replay_start.offset,
             tail: ring.tail,
             awaited_position: 0,
             awaited_share: None,
+            backpressure: Backpressure::new(usable_bytes),
             is_stopping: false,
             failure: None,
         };
         let shared = Arc::new(Shared {
             memory,
-            usable_bytes: root.layout.log_bytes - reserve_bytes.min(root.layout.log_bytes / 2),
+            usable_bytes,
             state: Mutex::new(state),
             changed: Condvar::new(),
             metrics: StorageMetrics::new(checkpointer.get_written_bytes().clone()),
@@ -94,7 +98,7 @@ impl Writers {
         shared.metrics.log_limit_bytes.set(shared.usable_bytes);
         shared.update_state(|_| {});
         let mut writers = Self { shared, threads: Vec::new() };
-        writers.start_thread("log-writer", |shared| shared.write_log(ring))?;
+        writers.start_thread("log-writer", move |shared| shared.write_log(ring, &check_path))?;
         writers.start_thread("checkpointer", move |shared| {
             shared.write_checkpoints(checkpointer, &io_threads)
         })?;
@@ -173,13 +177,13 @@ impl Shared {
         self.changed.notify_all();
     }
 
-    /// Applies `update`, confirms the durable log, and lets frames use the space of the ring that is free afterwards.
+    /// Applies `update`, confirms the durable log, and sets the limits that follow.
     fn update_state(&self, update: impl FnOnce(&mut State)) {
         let mut state = self.lock_state();
         update(&mut state);
-        let free_bytes = self.usable_bytes.saturating_sub(state.get_used_bytes());
-        let position_limit = state.tail.position + free_bytes.min(MAX_UNSYNCED_BYTES);
-        self.get_log().confirm_with_limit(state.tail.position, position_limit);
+        let limits = state.backpressure.compute_limits(state.tail.position, state.get_used_bytes());
+        self.get_log().confirm_with_limits(state.tail.position, limits);
+        self.metrics.write_rate_limit.set(limits.write_rate.into());
         self.metrics.log_used_bytes.set(state.get_used_bytes());
         // Most blocks concern no thread that waits.
         let is_due = state.awaited_share.is_some_and(|it| self.get_used_share(&state) >= it);
@@ -192,31 +196,53 @@ impl Shared {
     ///
     /// A start takes an invalid last block for a torn write. So an empty block *seals* the log when it becomes
     /// idle and at a stop, after which damage to any block with records is detected.
-    fn write_log(&self, mut ring: LogRing) -> io::Result<()> {
+    fn write_log(&self, mut ring: LogRing, check_path: PathCheck<'_>) -> io::Result<()> {
         let (mut records, mut is_sealed) = (Vec::new(), false);
         // Many small blocks could fill the reserve, so it takes only those that the checkpoint needs.
         let may_write = |state: &State| {
             state.get_used_bytes() < self.usable_bytes
                 || state.tail.position < state.awaited_position
         };
+        let mut idle_from = Instant::now();
         while self.wait_until(may_write).is_ok() {
             self.get_log().take_block(&mut records, IDLE_INTERVAL);
-            if !(is_sealed && records.is_empty()) {
-                self.write_block(&mut ring, &records)?;
+            if self.get_log().get_write_rate() > 0 {
+                self.update_state(|it| it.backpressure.record_idle_time(idle_from.elapsed()));
+            }
+            let mut delay = Duration::ZERO;
+            if is_sealed && records.is_empty() {
+                check_path()?;
+            } else {
+                delay = self.write_block(&mut ring, &records, check_path)?;
                 is_sealed = records.is_empty();
             }
+            idle_from = Instant::now();
+            std::thread::sleep(delay);
         }
-        if is_sealed { Ok(()) } else { self.write_block(&mut ring, &[]) }
+        if is_sealed { Ok(()) } else { self.write_block(&mut ring, &[], check_path).map(drop) }
     }
 
-    fn write_block(&self, ring: &mut LogRing, records: &[u8]) -> io::Result<()> {
+    /// Returns the time to wait before the next block.
+    fn write_block(
+        &self,
+        ring: &mut LogRing,
+        records: &[u8],
+        check_path: PathCheck<'_>,
+    ) -> io::Result<Duration> {
         let (head_offset, started_at) = (self.lock_state().head_offset, Instant::now());
         let byte_count = ring.append_block(records, head_offset)?;
         let sync_time = started_at.elapsed();
-        self.update_state(|state| state.tail = ring.tail);
+        // A write to a removed file succeeds.
+        check_path()?;
+        let (records_length, mut delay) = (records.len() as u64, Duration::ZERO);
+        self.update_state(|state| {
+            state.tail = ring.tail;
+            state.backpressure.record_block(records_length, sync_time);
+            delay = state.backpressure.get_block_delay(records_length, state.get_used_bytes());
+        });
         self.metrics.sync_seconds.observe(sync_time.as_secs_f64());
         self.metrics.log_written_bytes.inc_by(byte_count);
-        Ok(())
+        Ok(delay)
     }
 
     fn write_checkpoints(
@@ -225,13 +251,17 @@ impl Shared {
         io_threads: &ThreadPool,
     ) -> io::Result<()> {
         loop {
-            let state = self.wait_for_share(CHECKPOINT_START_SHARE, Duration::MAX)?;
-            let tail_offset = state.tail.offset;
+            let mut state = self.wait_for_share(CHECKPOINT_START_SHARE, Duration::MAX)?;
+            let (tail_offset, used_bytes) = (state.tail.offset, state.get_used_bytes());
+            state.backpressure.start_checkpoint(used_bytes);
             let mut pacer = LogPacer { shared: self, start_share: self.get_used_share(&state) };
             drop(state);
             io_threads
                 .install(|| checkpointer.write_checkpoint(&self.memory, tail_offset, &mut pacer))?;
-            self.update_state(|state| state.head_offset = tail_offset);
+            self.update_state(|state| {
+                state.head_offset = tail_offset;
+                state.backpressure.finish_checkpoint();
+            });
             self.changed.notify_all();
             self.metrics.checkpoints.inc();
         }
@@ -246,6 +276,7 @@ struct LogPacer<'a> {
 
 impl Pacer for LogPacer<'_> {
     fn wait_for_turn(&mut self, progress: f64) -> io::Result<()> {
+        self.shared.update_state(|state| state.backpressure.record_progress(progress));
         let due_share = self.start_share + progress * (CHECKPOINT_END_SHARE - self.start_share);
         self.shared
             .wait_for_share(due_share.min(CHECKPOINT_END_SHARE), MAX_BATCH_INTERVAL)

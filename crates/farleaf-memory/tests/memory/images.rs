@@ -244,3 +244,42 @@ fn a_copy_of_an_image_that_has_been_used_in_the_directory_is_an_error_and_stays(
         directory.assert_contents();
     }
 }
+
+#[test]
+fn a_start_allocates_the_holes_of_a_sparse_copy() {
+    let bytes = fs::read(&Directory::create_image().image_path).unwrap();
+    let directory = Directory::new();
+    let file = File::create(&directory.image_path).unwrap();
+    for (index, page) in bytes.chunks(4096).enumerate().filter(|it| it.1 != [0; 4096]) {
+        file.write_all_at(page, index as u64 * 4096).unwrap();
+    }
+    let get_allocated_bytes = || file.metadata().unwrap().blocks() * 512;
+    assert!(get_allocated_bytes() < bytes.len() as u64 / 2);
+    directory.assert_contents();
+    assert!(get_allocated_bytes() >= bytes.len() as u64);
+}
+
+#[test]
+fn a_server_whose_image_has_left_its_directory_confirms_no_further_write() {
+    let faults: [fn(&Directory) -> io::Result<()>; 3] = [
+        |it| fs::remove_dir_all(&it.path),
+        |it| fs::rename(&it.path, it.path.with_extension("moved")),
+        |it| fs::rename(it.path.join("lock"), &it.image_path),
+    ];
+    for inject_fault in faults {
+        let directory = Directory::create_image();
+        let server = directory.start_server();
+        let mut client = connect(server.get_memory()).with_lease(3);
+        let log = server.get_memory().get_log().unwrap();
+        inject_fault(&directory).unwrap();
+        let earlier_position = log.get_end_position();
+        client.write_bytes(locate_data(0), b"the last records");
+        let mut result = Ok(());
+        wait_until(|| {
+            result = server.check_storage();
+            result.is_err() || log.get_durable_position() > earlier_position
+        });
+        assert!(result.unwrap_err().to_string().contains("image: the file has been"));
+        assert!(log.get_durable_position() <= earlier_position);
+    }
+}

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use farleaf_memory::{Checkpoint, Memory, PAGE_BYTES, RedoLog};
+use farleaf_memory::{
+    Backpressure, CHECKPOINT_START_SHARE, Checkpoint, Memory, PAGE_BYTES, RedoLog,
+};
 
 use super::image::Image;
 use super::{Direction, Event, Network, ServerId};
@@ -12,12 +14,14 @@ use super::{Direction, Event, Network, ServerId};
 pub struct DiskOptions {
     /// The mean time of a sync. With `jitter_percent` above 0, a sync takes between none and twice that.
     pub sync_time: Duration,
-    /// Frames wait while the log has this many bytes beyond the last checkpoint. A checkpoint starts at half of that.
+    /// The log may have this many bytes beyond the last checkpoint. A checkpoint starts at half of that.
     pub log_bytes: u64,
 }
 
 /// A checkpoint copies this many pages per sync.
 const PAGES_PER_SYNC: usize = 4;
+/// On a disk of limited bandwidth, it copies the pages that take this long.
+const CHECKPOINT_BATCH_TIME: Duration = Duration::from_millis(5);
 /// The reserve of a log for the frames that have started when it becomes full.
 const MAX_OVERRUN_BYTES: u64 = 4 << 20;
 
@@ -28,6 +32,9 @@ pub(super) struct Disk {
     /// The block that is being written, with its start position.
     block: Option<(u64, Vec<u8>)>,
     checkpoint: Option<RunningCheckpoint>,
+    backpressure: Backpressure,
+    /// The time that the running sync takes.
+    sync_time: Duration,
     pub(super) is_stalled: bool,
 }
 
@@ -43,16 +50,39 @@ struct RunningCheckpoint {
 impl Disk {
     /// `memory` has a log that continues `image`.
     pub(super) fn new(options: DiskOptions, image: Image, memory: &Memory) -> Self {
-        get_log(memory).set_position_limit(image.position + options.log_bytes);
-        Self { options, image, block: None, checkpoint: None, is_stalled: false }
+        let backpressure = Backpressure::new(options.log_bytes);
+        let (block, checkpoint, sync_time) = Default::default();
+        let disk =
+            Self { options, image, block, checkpoint, backpressure, sync_time, is_stalled: false };
+        disk.confirm_position(get_log(memory), get_log(memory).get_durable_position());
+        disk
+    }
+
+    fn confirm_position(&self, log: &RedoLog, position: u64) {
+        let used_bytes = position.saturating_sub(self.image.position);
+        log.confirm_with_limits(position, self.backpressure.compute_limits(position, used_bytes));
+    }
+
+    /// Returns the bytes of the block that is being written.
+    fn get_block_bytes(&self) -> u64 {
+        self.block.as_ref().map_or(0, |(_, records)| records.len() as u64)
+    }
+
+    /// Returns the bytes of that block and of the pages that accompany it.
+    fn get_sync_bytes(&self) -> u64 {
+        let page_count = self.checkpoint.as_ref().map_or(0, |running| running.copies.len());
+        self.get_block_bytes() + (page_count * PAGE_BYTES) as u64
     }
 
     /// Takes the next block, and returns whether there is anything to write.
     fn start_block(&mut self, log: &RedoLog) -> bool {
         let mut records = Vec::new();
         let positions = log.take_block(&mut records, Duration::ZERO);
-        let has_work =
-            !records.is_empty() || self.checkpoint.is_some() || self.is_checkpoint_due(log);
+        // The time of an empty sync lets the write rate recover.
+        let has_work = !records.is_empty()
+            || self.checkpoint.is_some()
+            || self.is_checkpoint_due(log)
+            || log.get_write_rate() > 0;
         self.block = has_work.then_some((positions.start, records));
         has_work
     }
@@ -64,15 +94,17 @@ impl Disk {
     }
 
     fn is_checkpoint_due(&self, log: &RedoLog) -> bool {
-        log.get_end_position() - self.image.position >= self.options.log_bytes / 2
+        let used_bytes = log.get_end_position() - self.image.position;
+        used_bytes as f64 >= self.options.log_bytes as f64 * CHECKPOINT_START_SHARE
     }
 
-    fn advance_checkpoint(&mut self, memory: &Memory) {
+    fn advance_checkpoint(&mut self, memory: &Memory, batch_page_count: usize) {
         let log = get_log(memory);
         let Some(running) = &mut self.checkpoint else {
             if self.is_checkpoint_due(log) {
                 let checkpoint = memory.begin_checkpoint();
                 let required_position = log.get_end_position();
+                self.backpressure.start_checkpoint(required_position - self.image.position);
                 let (uncopied_pages, copies) = Default::default();
                 self.checkpoint = Some(RunningCheckpoint {
                     checkpoint,
@@ -95,9 +127,11 @@ impl Disk {
         if uncopied_pages.is_empty() {
             let Checkpoint { position, state, .. } = self.checkpoint.take().unwrap().checkpoint;
             self.image.commit_checkpoint(position, state);
-            return log.set_position_limit(position + self.options.log_bytes);
+            return self.backpressure.finish_checkpoint();
         }
-        let pages = uncopied_pages.drain(uncopied_pages.len().saturating_sub(PAGES_PER_SYNC)..);
+        let uncopied_share = uncopied_pages.len() as f64 / dirty_pages.count_pages() as f64;
+        self.backpressure.record_progress(1.0 - uncopied_share);
+        let pages = uncopied_pages.drain(uncopied_pages.len().saturating_sub(batch_page_count)..);
         running.copies.extend(pages.map(|page_index| copy_page(memory, page_index)));
         running.required_position = log.get_end_position();
     }
@@ -139,6 +173,11 @@ impl Network {
         self.start_sync(server);
     }
 
+    /// Limits what the log and the checkpoints of `server` write together, also after its restarts.
+    pub fn set_disk_bandwidth(&mut self, server: ServerId, bytes_per_second: Option<u64>) {
+        self.servers[server.0].disk_bytes_per_second = bytes_per_second;
+    }
+
     /// Starts to write the new records of `server`, unless its disk is busy.
     pub(super) fn start_sync(&mut self, id: ServerId) {
         let server = &mut self.servers[id.0];
@@ -149,11 +188,16 @@ impl Network {
         if disk.block.is_some() || disk.start_block(get_log(memory)) {
             server.is_syncing = true;
             let mut sync_time = disk.options.sync_time;
+            let transfer_time = server.disk_bytes_per_second.map_or(Duration::ZERO, |rate| {
+                Duration::from_secs_f64(disk.get_sync_bytes() as f64 / rate as f64)
+            });
             if self.options.jitter_percent > 0 {
                 let max_percent =
                     if self.draw_permille(self.options.late_permille) { 2000 } else { 200 };
                 sync_time = sync_time * self.random.u32(..=max_percent) / 100;
             }
+            sync_time += transfer_time;
+            self.servers[id.0].disk.iter_mut().for_each(|disk| disk.sync_time = sync_time);
             self.schedule(self.now + sync_time, Event::FinishSync(id));
         }
     }
@@ -163,21 +207,32 @@ impl Network {
         server.is_syncing = false;
         let (Some(disk), Some(memory)) = (&mut server.disk, &server.memory) else { return };
         if !disk.is_stalled && !server.is_paused {
+            let log = get_log(memory);
+            disk.backpressure.record_block(disk.get_block_bytes(), disk.sync_time);
             if let Some(position) = disk.store_block() {
                 let max_length = disk.options.log_bytes + MAX_OVERRUN_BYTES;
                 assert!(
                     position - disk.image.position <= max_length,
                     "the log overwrites its start"
                 );
-                get_log(memory).confirm_position(position);
+                log.confirm_position(position);
             }
-            disk.advance_checkpoint(memory);
+            let batch_page_count = server.disk_bytes_per_second.map_or(PAGES_PER_SYNC, |rate| {
+                ((rate as f64 * CHECKPOINT_BATCH_TIME.as_secs_f64()) as usize).div_ceil(PAGE_BYTES)
+            });
+            disk.advance_checkpoint(memory, batch_page_count);
+            disk.confirm_position(log, log.get_durable_position());
             for index in self.find_pipes(|pipe| pipe.server == id) {
-                let mut notice = Vec::new();
-                self.pipes[index]
-                    .connection
-                    .iter_mut()
-                    .for_each(|it| it.append_notice(&mut notice));
+                let is_waiting = self.has_blocked_frame(index)
+                    && !self.is_cut(self.pipes[index].host, id, Direction::Requests);
+                let (now, mut notice) = (self.get_server_time(id), Vec::new());
+                match &mut self.pipes[index].connection {
+                    Some(connection) if is_waiting => {
+                        connection.append_wait_notice(now, &mut notice)
+                    }
+                    Some(connection) => connection.append_notice(&mut notice),
+                    None => {}
+                }
                 if !notice.is_empty() {
                     self.send(index, Direction::Replies, Some(notice));
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 use farleaf_fabric::wire::{ReplyHeader, ReplyStatus};
-use farleaf_memory::{Connection, Execution, Memory, RedoLog, Step};
+use farleaf_memory::{Connection, Execution, Memory, Request, Step};
 
 use super::clock::Clock;
 use super::disk::Disk;
@@ -24,6 +24,8 @@ pub(super) struct Server {
     pub(super) memory: Option<Arc<Memory>>,
     /// `None` without a redo log.
     pub(super) disk: Option<Disk>,
+    /// Without one, a sync takes the same time whatever it writes.
+    pub(super) disk_bytes_per_second: Option<u64>,
     /// Whether an [`Event::FinishSync`] is scheduled.
     pub(super) is_syncing: bool,
     pub(super) clock: Clock,
@@ -36,18 +38,13 @@ pub(super) struct Server {
     pub(super) inbound_limit: Option<InboundLimit>,
 }
 
-impl Server {
-    fn has_full_log(&self) -> bool {
-        self.memory.as_ref().and_then(|memory| memory.get_log()).is_some_and(RedoLog::is_full)
-    }
-}
-
 impl Network {
     /// Starts an empty server at a new address.
     pub fn add_server(&mut self) -> ServerId {
         self.servers.push(Server {
             memory: None,
             disk: None,
+            disk_bytes_per_second: None,
             is_syncing: false,
             clock: Clock::new(self.now),
             is_paused: false,
@@ -70,6 +67,19 @@ impl Network {
         self.servers[server.0].clock.get_local_time(self.now)
     }
 
+    /// Returns whether the next frame of a pipe has arrived, and waits for room in the log.
+    pub(super) fn has_blocked_frame(&self, index: usize) -> bool {
+        let Pipe { server, execution, requests, .. } = &self.pipes[index];
+        let (Some(memory), None, Some((arrival, Some(frame)))) =
+            (self.get_memory(*server), execution, requests.messages.front())
+        else {
+            return false;
+        };
+        *arrival <= self.now
+            && memory.get_log().is_some_and(|log| log.blocks_frame(true))
+            && Request::parse_exact(memory, frame).is_ok_and(|it| it.is_blocked_by_log(memory))
+    }
+
     pub(super) fn serve_pipe(&mut self, index: usize) {
         let pipe = &mut self.pipes[index];
         pipe.requests.is_scheduled = false;
@@ -80,7 +90,7 @@ impl Network {
         }
         let is_idle = pipe.execution.is_none();
         if self.servers[server.0].is_paused
-            || (is_idle && self.servers[server.0].has_full_log())
+            || self.has_blocked_frame(index)
             || (is_idle && self.is_cut(host, server, Direction::Requests))
         {
             return;
@@ -151,8 +161,13 @@ impl Network {
         match step {
             Step::Interrupted => self.close_server_end(index),
             Step::Finished(reply) => {
-                self.pipes[index].execution = None;
+                let (pipe, mut notice) = (&mut self.pipes[index], Vec::new());
+                pipe.execution = None;
+                pipe.connection.iter_mut().for_each(|it| it.append_rate_notice(&mut notice));
                 self.send(index, Direction::Replies, Some(reply));
+                if !notice.is_empty() {
+                    self.send(index, Direction::Replies, Some(notice));
+                }
             }
             Step::Torn | Step::Advanced => {
                 self.pipes[index].requests.is_scheduled = true;
@@ -186,19 +201,22 @@ impl Network {
     }
 
     pub(super) fn check_leases(&mut self) {
-        for (_, pipe) in &mut self.pipes {
+        for index in self.find_pipes(|pipe| pipe.connection.is_some()) {
+            let has_waiting_frame = self.has_blocked_frame(index);
+            let pipe = &mut self.pipes[index];
             let server = &self.servers[pipe.server.0];
-            let has_waiting_frame = server.has_full_log() && !pipe.requests.messages.is_empty();
             let is_running = !server.is_paused && !has_waiting_frame;
             if let Some(connection) = pipe.connection.as_mut().filter(|_| is_running) {
                 connection.check_lease(server.clock.get_local_time(self.now));
             }
         }
         for server in self.servers.iter().filter(|server| !server.is_paused) {
-            server
-                .memory
-                .iter()
-                .for_each(|it| it.expire_snapshots(server.clock.get_local_time(self.now)));
+            let (Some(memory), now) = (&server.memory, server.clock.get_local_time(self.now))
+            else {
+                continue;
+            };
+            memory.expire_snapshots(now);
+            memory.get_log().inspect(|log| log.check_stall(now));
         }
         (0..self.servers.len()).for_each(|server| self.start_sync(ServerId(server)));
         self.schedule(self.now + LEASE_CHECK_INTERVAL, Event::CheckLeases);

@@ -71,6 +71,29 @@ fn a_holder_receives_requests_while_its_frames_wait_for_a_sync() {
     assert_eq!((0..4).filter(is_received).count(), 4);
 }
 
+/// One disk stalls, and a worker goes on writing one key. Returns for how many choices of that disk the server stays a member.
+fn count_unnoticed_stalls(seeded_bug: Option<SeededBug>) -> usize {
+    let is_unnoticed = |index: &usize| {
+        let mut cluster = create_cluster(1, SLOW_DISK, seeded_bug);
+        let worker = cluster.connect_worker();
+        cluster.execute(worker, create_put(b"key", b"first")).unwrap();
+        cluster.run_for(Duration::from_secs(5));
+        cluster.network.set_disk_stalled(cluster.get_servers()[*index], true);
+        for value in 0..10 {
+            _ = cluster.execute(worker, create_put(b"key", &[value]));
+            cluster.run_for(Duration::from_millis(250));
+        }
+        cluster.network.get_event_count("eviction_chosen") == 0
+    };
+    (0..4).filter(is_unnoticed).count()
+}
+
+#[test]
+fn a_server_with_a_stalled_disk_is_evicted_although_no_worker_writes_to_it() {
+    assert_eq!(count_unnoticed_stalls(None), 0);
+    assert!(count_unnoticed_stalls(Some(SeededBug("hide-disk-stall"))) > 0);
+}
+
 #[test]
 fn an_idle_pool_writes_no_log() {
     let mut cluster = create_cluster(1, SLOW_DISK, None);

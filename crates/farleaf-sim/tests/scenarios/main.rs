@@ -70,6 +70,7 @@ mod server_faults;
 mod short_lived_workers;
 mod shrinking;
 mod skewed_writers;
+mod slow_disks;
 mod slow_movers;
 mod slow_replication;
 mod slow_worker;

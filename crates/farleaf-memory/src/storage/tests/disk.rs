@@ -266,6 +266,10 @@ impl Device for OpenFile {
         self.disk.lock_state().count_call()
     }
 
+    fn allocate_holes(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.disk.report_barrier(Barrier::Sync);
         let mut state = self.disk.lock_state();

@@ -20,7 +20,7 @@ fn start_writers(disk: &Disk) -> (Arc<Memory>, Writers) {
     let Server { workload, checkpointer } = Server::start(disk, &mut Rng::with_seed(1)).unwrap();
     let (memory, image) = (workload.memory, Image { ring: workload.ring, checkpointer });
     let io_threads = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
-    (memory.clone(), Writers::start(memory, image, 1, io_threads).unwrap())
+    (memory.clone(), Writers::start(memory, image, 1, io_threads, || Ok(())).unwrap())
 }
 
 fn wait_until(mut condition: impl FnMut() -> bool) {

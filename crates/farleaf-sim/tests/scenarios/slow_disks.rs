@@ -1,0 +1,196 @@
+//! Disks of limited bandwidth, whose checkpoints outlast the silence timeout.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farleaf_fabric::{SeededBug, Timestamp};
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, DiskOptions, HostId, RequiredEvent};
+use farleaf_tree::Request;
+use fastrand::Rng;
+
+use crate::support::*;
+
+/// A server of 32 MiB then needs seconds for a checkpoint, as one of 8 GiB does at 1 GB/s.
+const DISK_BYTES_PER_SECOND: u64 = 4_000_000;
+const DISK: DiskOptions = DiskOptions { sync_time: Duration::from_micros(300), log_bytes: 4 << 20 };
+const KEY_COUNT: u64 = 16_000;
+const VALUE_BYTES: usize = 1000;
+const NO_BACKPRESSURE: SeededBug = SeededBug("no-log-backpressure");
+
+fn create_write(index: u64, random: &mut Rng) -> Request {
+    let mut value = [0; VALUE_BYTES];
+    random.fill(&mut value);
+    create_put(&create_key(index), &value)
+}
+
+/// Returns a loaded pool of four servers, and its workers. The disks are still unlimited.
+fn create_pool(worker_count: usize, seeded_bug: Option<SeededBug>) -> (Cluster, Vec<HostId>) {
+    let mut options = create_options(None, 32);
+    (options.network.disk, options.network.seeded_bug) = (Some(DISK), seeded_bug);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    (options.server_count, options.network.batches_frames) = (4, true);
+    let (mut cluster, mut random) = (Cluster::new(1, options), Rng::with_seed(1));
+    let workers = cluster.connect_workers(worker_count);
+    for first in (0..KEY_COUNT).step_by(500) {
+        let writes = (first..first + 500).map(|index| create_write(index, &mut random));
+        execute_all(&mut cluster, workers[0], writes);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    (cluster, workers)
+}
+
+#[derive(Debug, Default)]
+struct Report {
+    failure_count: usize,
+    longest_lookup: Duration,
+    /// The acknowledged writes of each second.
+    write_counts: Vec<usize>,
+}
+
+/// Runs one lookup and `write_count` overwrites of random keys at a time on each of `workers`.
+fn run_load(cluster: &mut Cluster, workers: &[HostId], write_count: usize, seconds: u64) -> Report {
+    let (mut random, started_at) = (Rng::with_seed(2), cluster.network.get_time());
+    let mut report = Report { write_counts: vec![0; seconds as usize + 1], ..Report::default() };
+    let list_clients = |&worker| (0..=write_count).map(move |index| (worker, index == 0));
+    let mut idle_clients = Vec::from_iter(workers.iter().flat_map(list_clients));
+    let mut pending = BTreeMap::<u64, (HostId, bool, Timestamp)>::new();
+    while cluster.network.get_time() < started_at + Duration::from_secs(seconds) {
+        for (worker, is_lookup) in idle_clients.drain(..) {
+            let request = match (is_lookup, random.u64(..KEY_COUNT)) {
+                (true, index) => create_get(&create_key(index)),
+                (false, index) => create_write(index, &mut random),
+            };
+            let tag = cluster.submit(worker, request);
+            pending.insert(tag, (worker, is_lookup, cluster.network.get_time()));
+        }
+        cluster.run_for(Duration::from_millis(10));
+        let now = cluster.network.get_time();
+        for completion in cluster.take_completions() {
+            let (worker, is_lookup, submitted_at) = pending.remove(&completion.tag).unwrap();
+            idle_clients.push((worker, is_lookup));
+            if completion.result.is_err() {
+                report.failure_count += 1;
+            } else if is_lookup {
+                report.longest_lookup = report.longest_lookup.max(now - submitted_at);
+            } else {
+                report.write_counts[(now - started_at).as_secs() as usize] += 1;
+            }
+        }
+    }
+    report.write_counts.pop();
+    report
+}
+
+fn count_alarms(cluster: &Cluster) -> u64 {
+    cluster.network.get_event_count("member_silent")
+        + cluster.network.get_event_count("session_failed")
+}
+
+fn overload_disks(seeded_bug: Option<SeededBug>) -> (Cluster, Report) {
+    let (mut cluster, workers) = create_pool(4, seeded_bug);
+    for server in cluster.get_servers() {
+        cluster.network.set_disk_bandwidth(server, Some(DISK_BYTES_PER_SECOND));
+    }
+    let report = run_load(&mut cluster, &workers, 50, 12);
+    (cluster, report)
+}
+
+#[test]
+fn writers_slow_down_to_the_rate_of_the_disks_and_lookups_go_on() {
+    let (mut cluster, report) = overload_disks(None);
+    RequiredEvent::new("writes_throttled").observe_network(&cluster.network);
+    assert_eq!((report.failure_count, count_alarms(&cluster)), (0, 0), "{report:?}");
+    assert!(report.longest_lookup <= Duration::from_millis(100), "{report:?}");
+    // The disks carry about 1,500 writes per second, since a checkpoint takes four times the bytes of its log.
+    assert!(report.write_counts.iter().all(|&count| count > 500), "{report:?}");
+    cluster.finish();
+}
+
+#[test]
+fn writers_that_fill_the_log_at_full_speed_silence_healthy_servers() {
+    let (cluster, report) = overload_disks(Some(NO_BACKPRESSURE));
+    assert!(count_alarms(&cluster) > 0 && report.longest_lookup > Duration::from_millis(500));
+}
+
+/// One server is lost, and returns empty. The copies to the survivors or to that server exceed their disks.
+/// Returns the alarms since the loss was detected, and the report of a light load.
+fn replace_server(
+    has_slow_survivors: bool,
+    seeded_bug: Option<SeededBug>,
+) -> (Cluster, u64, Report) {
+    let (mut cluster, workers) = create_pool(4, seeded_bug);
+    let servers = cluster.get_servers();
+    for &server in if has_slow_survivors { &servers[..] } else { &servers[..1] } {
+        cluster.network.set_disk_bandwidth(server, Some(DISK_BYTES_PER_SECOND));
+    }
+    cluster.network.kill_server(servers[0]);
+    cluster.run_for(Duration::from_millis(100));
+    assert!(cluster.network.get_event_count("eviction_chosen") > 0);
+    let earlier_count = count_alarms(&cluster);
+    cluster.network.restart_server(servers[0]);
+    let report = run_load(&mut cluster, &workers, 1, 20);
+    let alarm_count = count_alarms(&cluster) - earlier_count;
+    (cluster, alarm_count, report)
+}
+
+#[test]
+fn copies_follow_the_disk_of_their_target() {
+    for has_slow_survivors in [false, true] {
+        let (mut cluster, alarm_count, report) = replace_server(has_slow_survivors, None);
+        assert_eq!((alarm_count, report.failure_count), (0, 0), "{report:?}");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_copy_that_fills_the_log_at_full_speed_silences_its_target() {
+    assert!(replace_server(false, Some(NO_BACKPRESSURE)).1 > 0);
+}
+
+/// A server loses its data soon after each readmission. Returns the cluster, and the number of those in 40 s.
+fn interrupt_readmissions(seeded_bug: Option<SeededBug>) -> (Cluster, usize) {
+    let mut options = create_options(None, 16);
+    (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    let mut cluster = Cluster::new(1, options);
+    let (server, mut admission_count) = (cluster.get_servers()[0], 0);
+    cluster.connect_workers(2);
+    let deadline = cluster.network.get_time() + Duration::from_secs(40);
+    let is_member = |it: &Cluster| it.network.get_memory(server).unwrap().get_info().epoch.0 > 0;
+    cluster.network.restart_server(server);
+    while cluster.run_until(deadline - cluster.network.get_time(), is_member) {
+        admission_count += 1;
+        cluster.run_for(Duration::from_millis(100));
+        cluster.network.restart_server(server);
+    }
+    (cluster, admission_count)
+}
+
+#[test]
+fn a_readmission_that_fails_backs_off() {
+    let (mut cluster, admission_count) = interrupt_readmissions(None);
+    assert!((4..=5).contains(&admission_count), "{admission_count}");
+    RequiredEvent::new("readmission_delayed").observe_network(&cluster.network);
+    cluster.finish();
+    assert!(interrupt_readmissions(Some(SeededBug("readmit-without-backoff"))).1 > 15);
+}
+
+#[test]
+fn a_server_with_slow_syncs_is_not_readmitted_to_a_pool_that_tolerates_a_loss() {
+    for seeded_bug in [None, Some(SeededBug("probe-without-sync"))] {
+        let mut options = create_options(None, 16);
+        (options.network.disk, options.network.seeded_bug) = (Some(DISK), seeded_bug);
+        options.server_count = 4;
+        let mut cluster = Cluster::new(1, options);
+        let server = cluster.get_servers()[0];
+        cluster.connect_workers(2);
+        cluster.network.options.disk =
+            Some(DiskOptions { sync_time: Duration::from_millis(100), ..DISK });
+        cluster.network.restart_server(server);
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(cluster.network.get_event_count("admission_chosen") > 0, seeded_bug.is_some());
+        cluster.network.options.disk = Some(DISK);
+        cycle_power(&mut cluster, server);
+        cluster.finish();
+    }
+}
