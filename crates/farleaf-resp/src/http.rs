@@ -12,10 +12,12 @@ use crate::shared::Shared;
 /// Scrapes within this time share one query of the memory servers.
 const STATUS_LIFETIME: Duration = Duration::from_secs(2);
 
+/// The time and the result of the latest query.
+type CachedStatus = (Instant, Option<Arc<Status>>);
+
 pub(crate) struct Endpoints {
     shared: Arc<Shared>,
-    /// The time and the result of the latest query.
-    cached_status: Mutex<Option<(Instant, Option<Arc<Status>>)>>,
+    cached_status: Arc<Mutex<Option<CachedStatus>>>,
 }
 
 impl farleaf_socket::Endpoints for Endpoints {
@@ -32,17 +34,21 @@ impl farleaf_socket::Endpoints for Endpoints {
 
 impl Endpoints {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, cached_status: Mutex::new(None) }
+        Self { shared, cached_status: Arc::default() }
     }
 
     /// Returns `None` if the pool does not answer.
     async fn get_pool_status(&self) -> Option<Arc<Status>> {
-        let mut cached = self.cached_status.lock().await;
+        let mut cached = self.cached_status.clone().lock_owned().await;
         if cached.as_ref().is_none_or(|(queried_at, _)| queried_at.elapsed() > STATUS_LIFETIME) {
             let options = self.shared.options.client.clone();
-            let result =
-                tokio::task::spawn_blocking(move || admin::estimate_status(&options)).await;
-            *cached = Some((Instant::now(), result.ok()?.ok().map(Arc::new)));
+            // The query owns the lock, since it outlives a scrape that its client aborts.
+            let query = tokio::task::spawn_blocking(move || {
+                let status = admin::estimate_status(&options).ok().map(Arc::new);
+                *cached = Some((Instant::now(), status));
+                cached
+            });
+            cached = query.await.ok()?;
         }
         cached.as_ref()?.1.clone()
     }

@@ -13,6 +13,8 @@ use crate::slow_log::MAX_SLOW_LOG_LENGTH;
 
 /// The Redis version that clients are told, from which they infer the protocol features.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
+/// Bounds the reply to `COMMAND INFO`, which is far longer than its request.
+const MAX_COMMAND_NAMES: usize = 1024;
 
 /// `INFO [section ...]`, with each field that `redis-cli --stat` prints.
 ///
@@ -75,6 +77,9 @@ pub(crate) fn write_commands(
         b"INFO" if arguments.len() <= 2 => {
             encoder.start_array(SPECIFICATIONS.len());
             SPECIFICATIONS.iter().for_each(|entry| write_specification(entry, encoder));
+        }
+        b"INFO" if arguments.len() - 2 > MAX_COMMAND_NAMES => {
+            return Err(Refusal::Invalid("COMMAND INFO takes at most 1024 names"));
         }
         b"INFO" => {
             encoder.start_array(arguments.len() - 2);

@@ -1,8 +1,12 @@
 //! The glob patterns of Redis: `*`, `?`, classes such as `[a-z]` and `[^ab]`, and `\` before a literal byte.
 
+use std::array;
+use std::cell::OnceCell;
+
+use farleaf::MAX_KEY_BYTES;
+
 use crate::commands::Refusal;
 
-/// Bounds the time of a match, which is at most the product of both lengths.
 const MAX_PATTERN_BYTES: usize = 1024;
 
 #[derive(PartialEq)]
@@ -13,7 +17,24 @@ enum Token {
     Class([u128; 2]),
 }
 
-pub(crate) struct Pattern(Vec<Token>);
+/// A set of states. In state `n`, the first `n` tokens other than stars have matched.
+type States = [u64; MAX_KEY_BYTES / 64 + 1];
+
+/// The transitions of all states, which a match follows at once (the Shift-And algorithm).
+struct Automaton {
+    /// By byte, the states that it leads to their successors.
+    advancing: [States; 256],
+    /// The states at a star, which any byte keeps.
+    looping: States,
+}
+
+pub(crate) struct Pattern {
+    tokens: Vec<Token>,
+    /// The number of tokens other than stars.
+    min_length: usize,
+    /// It is built for the first text of at least `min_length` bytes.
+    automaton: OnceCell<Box<Automaton>>,
+}
 
 impl Pattern {
     pub(crate) fn parse(mut text: &[u8]) -> Result<Self, Refusal> {
@@ -30,47 +51,64 @@ impl Pattern {
                 _ => Token::Literal(byte),
             });
         }
-        Ok(Self(tokens))
+        let min_length = tokens.iter().filter(|token| **token != Token::Star).count();
+        Ok(Self { tokens, min_length, automaton: OnceCell::new() })
     }
 
     /// Returns the bytes with which every match starts.
     pub(crate) fn get_prefix(&self) -> Vec<u8> {
         let get_literal =
             |it: &Token| if let Token::Literal(byte) = *it { Some(byte) } else { None };
-        self.0.iter().map_while(get_literal).collect()
+        self.tokens.iter().map_while(get_literal).collect()
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
-        size_of_val(&self.0[..])
+        size_of_val(&self.tokens[..]) + size_of::<Automaton>()
     }
 
+    /// Returns whether the pattern matches `text`, which is not longer than a key. It takes constant time per byte.
     pub(crate) fn matches(&self, text: &[u8]) -> bool {
-        // After a mismatch, only the latest star needs to take another byte.
-        let (mut token_index, mut text_index, mut after_star) = (0, 0, None);
-        while let Some(&byte) = text.get(text_index) {
-            match (self.0.get(token_index), &mut after_star) {
-                (Some(Token::Star), _) => after_star = Some((token_index + 1, text_index)),
-                (Some(token), _) if token.matches_byte(byte) => text_index += 1,
-                (_, Some((next_token, next_text))) => {
-                    *next_text += 1;
-                    (token_index, text_index) = (*next_token, *next_text);
-                    continue;
-                }
-                (_, None) => return false,
+        assert!(text.len() <= MAX_KEY_BYTES, "text has {} bytes", text.len());
+        if text.len() < self.min_length {
+            return false;
+        }
+        let Automaton { advancing, looping } =
+            &**self.automaton.get_or_init(|| self.build_automaton());
+        let is_final =
+            |states: &States| states[self.min_length / 64] >> (self.min_length % 64) & 1 == 1;
+        let (mut states, ends_with_star): (States, _) =
+            (array::from_fn(|it| (it == 0).into()), is_final(looping));
+        for &byte in text {
+            if states == States::default() || (ends_with_star && is_final(&states)) {
+                break;
             }
-            token_index += 1;
+            let mut carry = 0;
+            for (index, word) in states.iter_mut().enumerate() {
+                let advanced = *word & advancing[usize::from(byte)][index];
+                *word = advanced << 1 | carry | *word & looping[index];
+                carry = advanced >> 63;
+            }
         }
-        self.0[token_index..].iter().all(|token| *token == Token::Star)
+        is_final(&states)
     }
-}
 
-impl Token {
-    fn matches_byte(&self, byte: u8) -> bool {
-        match *self {
-            Self::Star => true,
-            Self::Literal(literal) => literal == byte,
-            Self::Class(bits) => bits[usize::from(byte / 128)] >> (byte % 128) & 1 == 1,
+    fn build_automaton(&self) -> Box<Automaton> {
+        let mut automaton =
+            Box::new(Automaton { advancing: [States::default(); 256], looping: States::default() });
+        let mut state = 0;
+        for token in &self.tokens {
+            let (index, bit) = (state / 64, 1 << (state % 64));
+            match *token {
+                Token::Star => automaton.looping[index] |= bit,
+                Token::Literal(byte) => automaton.advancing[usize::from(byte)][index] |= bit,
+                Token::Class(bits) => {
+                    let bytes = (0..256).filter(|byte| bits[byte / 128] >> (byte % 128) & 1 == 1);
+                    bytes.for_each(|byte| automaton.advancing[byte][index] |= bit);
+                }
+            }
+            state += usize::from(*token != Token::Star);
         }
+        automaton
     }
 }
 
@@ -101,6 +139,41 @@ mod tests {
         for (text, expected) in [("a:*:b", "a:"), (r"a\*b?", "a*b"), ("[a]b", ""), (r"a\", r"a\")] {
             assert_eq!(Pattern::parse(text.as_bytes()).unwrap().get_prefix(), expected.as_bytes());
         }
+    }
+
+    fn match_recursively(pattern: &[u8], text: &[u8]) -> bool {
+        match (pattern.split_first(), text.split_first()) {
+            (Some((b'*', rest)), _) => {
+                (0..=text.len()).any(|it| match_recursively(rest, &text[it..]))
+            }
+            (Some((token, rest)), Some((byte, later))) => {
+                [b'?', *byte].contains(token) && match_recursively(rest, later)
+            }
+            (token, byte) => token.is_none() && byte.is_none(),
+        }
+    }
+
+    #[test]
+    fn random_patterns_of_any_length_match_as_their_definition_says() {
+        let (mut random, mut match_count) = (fastrand::Rng::with_seed(1), 0);
+        for _ in 0..3000 {
+            let length = random.choice([0, 1, 5, 63, 64, 65, 129, 255, MAX_KEY_BYTES]).unwrap();
+            let text = Vec::from_iter((0..length).map(|_| random.u8(b'a'..=b'b')));
+            let mut pattern = text.clone();
+            for _ in 0..random.usize(..4) {
+                let start = random.usize(..=pattern.len());
+                let end = pattern.len().min(start + random.usize(..3));
+                pattern.splice(start..end, random.choice(*b"**?ab"));
+            }
+            let expected = match_recursively(&pattern, &text);
+            assert_eq!(
+                Pattern::parse(&pattern).unwrap().matches(&text),
+                expected,
+                "{pattern:?} on {text:?}"
+            );
+            match_count += usize::from(expected);
+        }
+        assert!((500..2500).contains(&match_count), "match_count={match_count}");
     }
 
     #[test]

@@ -93,6 +93,21 @@ fn idle_connections_do_not_delay_the_readiness_probe() {
     assert!(started_at.elapsed() < Duration::from_secs(10), "the probe waited for their timeout");
 }
 
+/// With that latency, one query for each scrape would take far longer than the timeout of the last scrape.
+#[test]
+fn aborted_scrapes_share_one_query_of_the_pool() {
+    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(30));
+    let mut options = ServerOptions::new("127.0.0.1:0", cluster.get_options());
+    options.metrics_listen = Some("127.0.0.1:0".to_owned());
+    let fixture = Fixture { server: Server::start(options).unwrap(), cluster };
+    for _ in 0..400 {
+        let mut client = RawClient::connect(fixture.server.get_metrics_address().unwrap());
+        client.send("GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        std::thread::sleep(Duration::from_millis(3));
+    }
+    assert!(fetch_page(&fixture, "/metrics").starts_with("HTTP/1.1 200"));
+}
+
 #[test]
 fn metrics_name_an_evicted_member() {
     let mut fixture = start_with_metrics();
