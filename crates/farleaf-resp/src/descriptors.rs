@@ -10,7 +10,7 @@ use rustix::process::{Resource, getrlimit};
 const DESCRIPTORS_PER_MEMBER: usize = 3;
 /// DNS lookups, and overlapping attempts to connect to a silent server.
 const DESCRIPTORS_PER_WORKER: usize = 12;
-/// The connections of the HTTP endpoints, and the socket of a refused client.
+/// The connections of the HTTP endpoints, and the sockets of refused clients.
 const OTHER_DESCRIPTORS: usize = 80;
 
 /// Returns the number of clients that leaves enough descriptors to reconnect to the pool. Call it

@@ -89,8 +89,14 @@ impl Server {
             tracing::warn!(max_connections, "the limit on file descriptors lowers max_connections");
         }
         shared.max_connections.get_or_init(|| max_connections);
-        server.acceptor =
-            Some(Acceptor::start(listener, inboxes, max_connections, CONNECTION_REFUSAL)?);
+        let tls = shared.options.tls.clone();
+        server.acceptor = Some(Acceptor::start_with_tls(
+            listener,
+            inboxes,
+            max_connections,
+            CONNECTION_REFUSAL,
+            tls,
+        )?);
         server.http_server = http_listener
             .map(|listener| HttpServer::start(listener, Endpoints::new(shared)))
             .transpose()?;
@@ -119,7 +125,7 @@ impl Server {
         self.shared.has_large_buffers.swap(false, Relaxed)
     }
 
-    /// Stops listening, answers the commands that have started, closes the connections, releases all
+    /// Stops listening, answers the commands that have started, waits up to 5 s for open transactions, closes the connections, releases all
     /// locks and leaves the pool. Commands that are pending after twice the operation timeout fail.
     /// A command without a reply did not run, unless its client stopped reading.
     pub fn shutdown(self) {}

@@ -1,6 +1,6 @@
 //! The thread that accepts connections, bounds their number and spreads them over event loops.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -9,8 +9,10 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use farleaf_tls::TlsAcceptor;
 use socket2::SockRef;
 
+use crate::refusal::Refuser;
 use crate::socket::Socket;
 use crate::threads::start_thread;
 
@@ -105,10 +107,21 @@ impl Acceptor {
         max_connections: usize,
         refusal: &'static [u8],
     ) -> io::Result<Self> {
-        let listener = Arc::new(listener);
+        Self::start_with_tls(listener, inboxes, max_connections, refusal, None)
+    }
+
+    /// As [`Acceptor::start`]. With `tls`, the `refusal` follows a handshake and is encrypted.
+    pub fn start_with_tls(
+        listener: TcpListener,
+        inboxes: Vec<InboxSender>,
+        max_connections: usize,
+        refusal: &'static [u8],
+        tls: Option<TlsAcceptor>,
+    ) -> io::Result<Self> {
+        let (listener, refuser) = (Arc::new(listener), Refuser::start(refusal, tls)?);
         let thread_listener = listener.clone();
         let thread = start_thread("acceptor", move || {
-            accept_connections(&thread_listener, &inboxes, max_connections, refusal);
+            accept_connections(&thread_listener, &inboxes, max_connections, &refuser);
         })?;
         Ok(Self { listener, thread: Some(thread) })
     }
@@ -129,10 +142,10 @@ fn accept_connections(
     listener: &TcpListener,
     inboxes: &[InboxSender],
     max_connections: usize,
-    refusal: &[u8],
+    refuser: &Refuser,
 ) {
     loop {
-        let mut stream = match listener.accept() {
+        let stream = match listener.accept() {
             Ok((stream, _)) => stream,
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
             Err(error) => {
@@ -146,8 +159,7 @@ fn accept_connections(
             Some(inbox) if total < max_connections => inbox.send_stream(stream),
             _ => {
                 tracing::warn!(max_connections, "refused a connection at the limit");
-                // This does not block, since the send buffer of a new socket is empty.
-                stream.write_all(refusal)
+                refuser.refuse_stream(stream)
             }
         };
         if let Err(error) = result {

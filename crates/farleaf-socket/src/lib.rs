@@ -8,6 +8,7 @@ mod activity;
 mod byte_queue;
 mod http;
 mod listener;
+mod refusal;
 mod socket;
 mod threads;
 

@@ -218,6 +218,12 @@ impl Socket {
         Ok(result.map_or(0, |(length, _)| length))
     }
 
+    /// Returns whether the next [`Socket::receive`] needs no larger input buffer.
+    #[inline]
+    pub fn has_input_room(&self) -> bool {
+        self.input.capacity() - self.input.len() >= MIN_READ_BYTES
+    }
+
     /// Lets the input buffer hold `byte_count` bytes, so that one [`Socket::receive`] can take more.
     pub fn reserve_input(&mut self, byte_count: usize) {
         self.input.reserve_exact(byte_count.saturating_sub(self.input.len()));
@@ -328,6 +334,7 @@ impl Socket {
             + replaced_bytes
             + self.backlog.get_capacity_bytes()
             + self.unsent.get_capacity_bytes()
+            + self.tls.as_ref().map_or(0, TlsCodec::estimate_buffered_bytes)
     }
 
     /// Shrinks the input buffer to its content, if it is less than a quarter full.
