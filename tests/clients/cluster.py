@@ -99,12 +99,14 @@ def start_cluster(password: str | None, executable: Path = EXECUTABLE) -> Iterat
 
 
 @contextmanager
-def start_resp_server(cluster: Cluster, *options: str, log: IO[str] | None = None) -> Iterator[int]:
+def start_resp_server(
+    cluster: Cluster, *options: str, log: IO[str] | None = None, port: int = 0, **variables: str
+) -> Iterator[int]:
     """Run another `farleaf serve` on the pool of `cluster`, and yield its port."""
     environment = create_environment(
-        FARLEAF_MEMORY=cluster.memory_servers, FARLEAF_PASSWORD=cluster.password or ""
+        FARLEAF_MEMORY=cluster.memory_servers, FARLEAF_PASSWORD=cluster.password or "", **variables
     )
-    command = [str(EXECUTABLE), "serve", "--listen=127.0.0.1:0", "--threads=1", *options]
+    command = [str(EXECUTABLE), "serve", f"--listen=127.0.0.1:{port}", "--threads=1", *options]
     with subprocess.Popen(
         command, env=environment, stdout=subprocess.PIPE, stderr=log, text=True
     ) as process:
