@@ -32,11 +32,15 @@ const MIN_WINDOW: usize = 16;
 const MAX_RUNNING_COUNT: usize = 16_384;
 /// The memory beyond the budget: the largest reply, and the frames and values of the reads in flight.
 const MAX_EXCESS_BYTES: usize = MAX_MULTI_GET_BYTES + (32 << 20);
+/// The connections that have not authenticated may have this fraction of the budget together.
+const UNAUTHENTICATED_DIVISOR: usize = 16;
 
 /// What one connection uses, and where it waits.
 pub(crate) struct Account {
     index: usize,
     pub(crate) used_bytes: usize,
+    /// All of those if its client has not authenticated, and otherwise 0.
+    pub(crate) unauthenticated_bytes: usize,
     pub(crate) running: RunningOperations,
     /// The latest turn that began with no backlog of commands.
     pub(crate) backlog_started_at: Instant,
@@ -53,6 +57,7 @@ impl Account {
         Self {
             index,
             used_bytes: 0,
+            unauthenticated_bytes: 0,
             running: RunningOperations::default(),
             backlog_started_at: now,
             waiting_lane: None,
@@ -74,8 +79,10 @@ pub(crate) struct Grant {
     pub(crate) is_admitted: [bool; LANES.len()],
     /// The memory of the connection at which it starts no further command.
     pub(crate) allowed_bytes: usize,
-    /// Whether an incomplete reply may grow beyond that.
+    /// Whether an incomplete reply, request or transaction may grow beyond that.
     pub(crate) is_exempt: bool,
+    /// Whether half of the memory that is divided equally has gone. The rest is kept for small requests.
+    pub(crate) is_reserve_low: bool,
     /// Whether a large read may start its keys.
     pub(crate) can_run_large_read: bool,
 }
@@ -83,6 +90,7 @@ pub(crate) struct Grant {
 pub(crate) struct Admission {
     budget_bytes: usize,
     used_bytes: usize,
+    unauthenticated_bytes: usize,
     running: RunningOperations,
     waiters: WaitQueues,
     exemption: Exemption,
@@ -96,6 +104,7 @@ impl Admission {
         Self {
             budget_bytes: max_bytes - MAX_EXCESS_BYTES.min(max_bytes / 8 * 3),
             used_bytes: 0,
+            unauthenticated_bytes: 0,
             running: RunningOperations::default(),
             waiters: WaitQueues::new(now),
             exemption: Exemption::default(),
@@ -192,6 +201,7 @@ impl Admission {
             is_admitted: [false; LANES.len()],
             allowed_bytes: 0,
             is_exempt: false,
+            is_reserve_low: self.get_free_bytes() < self.budget_bytes / 8,
             can_run_large_read: self.large_reads.can_run(account.index),
         };
         let must_wait = |lane| self.waiters.get_length(lane) > 0 || self.is_exhausted(lane);
@@ -264,6 +274,20 @@ impl Admission {
         account.used_bytes = used_bytes;
     }
 
+    /// Counts the memory of `account` toward that of the unauthenticated connections, unless it `is_authenticated`.
+    #[inline]
+    pub(crate) fn set_authenticated(&mut self, account: &mut Account, is_authenticated: bool) {
+        self.unauthenticated_bytes -= account.unauthenticated_bytes;
+        account.unauthenticated_bytes = if is_authenticated { 0 } else { account.used_bytes };
+        self.unauthenticated_bytes += account.unauthenticated_bytes;
+    }
+
+    /// Returns the memory of the unauthenticated connections, in percent of their limit.
+    #[inline]
+    pub(crate) fn get_unauthenticated_percent(&self) -> usize {
+        self.unauthenticated_bytes * UNAUTHENTICATED_DIVISOR * 100 / self.budget_bytes
+    }
+
     /// Records that a turn of `account` has started commands, and left `pending_count` of them without a reply.
     #[inline]
     pub(crate) fn record_commands(
@@ -275,7 +299,7 @@ impl Admission {
         self.fairness.record_turn(&mut account.unpipelined_count, pending_count, now);
     }
 
-    /// Sets the bytes of the replies of `account` that exceed its grant, and the start of its large read.
+    /// Sets the bytes of the replies and the incomplete requests of `account` that exceed its grant, and the start of its large read.
     #[inline]
     pub(crate) fn set_large_reply(
         &mut self,
@@ -333,6 +357,7 @@ impl Admission {
         self.cancel_exemption_request(&mut account);
         self.set_large_reply(&mut account, 0, None);
         self.set_used_bytes(&mut account, 0);
+        self.set_authenticated(&mut account, true);
         self.running.remove_all(&account.running);
     }
 }

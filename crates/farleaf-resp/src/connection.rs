@@ -32,7 +32,7 @@ pub(crate) enum Progress {
     /// It waits for something that raises no event: newer proof that the client is connected, or the end of
     /// another connection's large read.
     Polling,
-    /// Its incomplete reply can grow only with the exemption from the memory budget.
+    /// Its incomplete reply, request or transaction can grow only with the exemption from the memory budget.
     NotExempt,
     /// It has more work, and must wait in this admission queue.
     NotAdmitted(Lane),
@@ -51,6 +51,10 @@ pub(crate) struct Connection {
     pub(crate) liveness: Liveness,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
+    /// Since when the server has waited for the rest of the same request or transaction.
+    request_awaited_since: Instant,
+    /// The length of the input, if that is the start of one request. Otherwise it is 0.
+    incomplete_length: usize,
     /// Whether the connection can do nothing until the client reads.
     is_stalled: bool,
     /// Whether the last turn left input that it could not start or receive.
@@ -86,6 +90,8 @@ impl Connection {
             timer: CommandTimer::new(connected_at),
             liveness: Liveness::new(connected_at, !is_drained, shared.options.client.get_timeout()),
             progressed_at: now,
+            request_awaited_since: now,
+            incomplete_length: 0,
             is_stalled: false,
             is_backlogged: false,
             is_streaming: false,
@@ -140,12 +146,22 @@ impl Connection {
         self.is_backlogged
     }
 
-    /// Returns for how long the client has neither read its replies nor continued its request or transaction.
+    /// Returns for how long the client has not read its replies, or has left one request or transaction incomplete.
+    /// Further bytes of that do not count as progress, since they free no memory.
     pub(crate) fn get_stall_duration(&self, now: Instant) -> Duration {
-        let awaits_client = self.socket.get_unsent_length() > 0
-            || (!self.is_backlogged
-                && (!self.socket.get_input().is_empty() || self.pipeline.has_queued_commands()));
-        if awaits_client { now - self.progressed_at } else { Duration::ZERO }
+        if self.socket.get_unsent_length() > 0 {
+            now - self.progressed_at
+        } else if self.awaits_request() {
+            now - self.request_awaited_since
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    #[inline]
+    fn awaits_request(&self) -> bool {
+        !self.is_backlogged
+            && (!self.socket.get_input().is_empty() || self.pipeline.has_queued_commands())
     }
 
     /// Records an event of the socket that happened after `observed_at`. Returns whether it shows
@@ -171,6 +187,15 @@ impl Connection {
                 || self.socket.get_tls().is_some()
                 || (self.measure_hangup_delay(observed_at).ok())
                     .is_none_or(|delay| delay >= MIN_ABANDONMENT_DELAY))
+    }
+
+    /// Returns whether the last turn has received the `close_notify` of a client that has given up on its commands.
+    /// That client may keep its socket open, and the later end of the stream is no new hangup.
+    #[inline]
+    pub(crate) fn has_new_tls_hangup(&self, had_hangup: bool) -> bool {
+        !had_hangup
+            && self.socket.has_hangup()
+            && (!self.pipeline.is_idle() || self.count_input_bytes() > 0)
     }
 
     /// Returns a lower bound of the time from the last input to the end of the stream, which has

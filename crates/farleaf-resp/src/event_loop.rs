@@ -35,6 +35,10 @@ const MAX_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const POLLS_PER_MAINTENANCE: u32 = 8;
 /// The longest sleep while commands are pending. Two of them bound the error in the time of a hangup.
 const MAX_BUSY_SLEEP_DURATION: Duration = Duration::from_millis(5);
+/// A shutdown waits this long for the `EXEC` of an open transaction.
+const TRANSACTION_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// A shorter suspend of the machine hardly extends a timeout, and can be an error of its measurement.
+const MIN_SUSPEND_DURATION: Duration = Duration::from_millis(10);
 
 pub(crate) struct EventLoop {
     shared: Arc<Shared>,
@@ -63,6 +67,8 @@ pub(crate) struct EventLoop {
     next_maintenance_at: Instant,
     /// Set by a shutdown: when the commands that are still pending are cancelled.
     cancellation_deadline: Option<Instant>,
+    /// That of [`Worker::get_suspended_duration`] in the last iteration.
+    suspended_duration: Duration,
 }
 
 impl EventLoop {
@@ -81,6 +87,7 @@ impl EventLoop {
             admission: Admission::new(shared.options.max_buffered_bytes_per_thread, Instant::now()),
             shared,
             thread_index,
+            suspended_duration: worker.get_suspended_duration(),
             worker,
             inbox,
             connections: Slab::new(),
@@ -106,9 +113,10 @@ impl EventLoop {
     /// Serves connections until the inbox closes and their replies are delivered.
     pub(crate) fn run(mut self) -> io::Result<()> {
         let (mut now, client_timeout) = (Instant::now(), self.shared.options.client_timeout);
-        let mut polls = PollHistory::new(now);
+        let (mut polls, exit_delay) =
+            (PollHistory::new(now), TRANSACTION_SHUTDOWN_TIMEOUT + client_timeout);
         while (self.cancellation_deadline)
-            .is_none_or(|deadline| now < deadline + client_timeout && !self.connections.is_empty())
+            .is_none_or(|deadline| now < deadline + exit_delay && !self.connections.is_empty())
         {
             let sleep_duration = self.get_sleep_duration(now);
             self.worker.poll(Some(sleep_duration))?;
@@ -141,6 +149,7 @@ impl EventLoop {
                 tracing::warn!(%error, "dropped a new connection");
             }
         }
+        self.handle_suspend();
         if self.inbox.is_closed() && self.cancellation_deadline.is_none() {
             self.start_shutdown(now);
         }
@@ -217,10 +226,28 @@ impl EventLoop {
         self.admission.close_account(connection.account);
     }
 
+    /// Cancels all commands and closes all connections if the machine has been suspended. The age of their input is
+    /// unknown, since [`Instant`] has stood still, and the close of a client that has given up may arrive much later.
+    #[inline]
+    fn handle_suspend(&mut self) {
+        let total = self.worker.get_suspended_duration();
+        let duration = total - std::mem::replace(&mut self.suspended_duration, total);
+        if duration < MIN_SUSPEND_DURATION {
+            return;
+        }
+        tracing::warn!(?duration, "closing all connections after a suspend of the machine");
+        for (index, connection) in &mut self.connections {
+            self.has_cancellation |= connection.cancel_commands(usize::MAX);
+            connection.pipeline.session.abort_transaction();
+            connection.pipeline.close_after_transaction();
+            self.run_queue.push_now(index);
+        }
+    }
+
     fn start_shutdown(&mut self, now: Instant) {
         self.cancellation_deadline = Some(now + self.shared.options.client.get_timeout() * 2);
         for (index, connection) in &mut self.connections {
-            connection.pipeline.close();
+            connection.pipeline.close_after_transaction();
             self.run_queue.push_now(index);
         }
     }

@@ -1,10 +1,13 @@
 //! The request parser. It resumes where the input ended, so it examines each byte once, and the
 //! arguments borrow from the input.
 
+mod discarder;
+
 use std::ops::Range;
 
 use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
+pub(crate) use self::discarder::Discarder;
 use crate::inline::{is_http_line, split_line};
 
 /// Longest line that announces an array or a bulk string, without its line end.

@@ -11,8 +11,8 @@ pub(crate) use self::start::{Room, StopReason, Turn};
 use crate::admission::MAX_WINDOW;
 use crate::admission::large_reads::{MIN_LARGE_READ_BYTES, get_sample_key_count};
 use crate::commands::KeysCommand;
-use crate::parser::Parser;
-use crate::replies::Replies;
+use crate::parser::{Discarder, Parser};
+use crate::replies::{PipelineBounds, Replies};
 use crate::reservation::{SizeEstimate, measure_result, truncate_page};
 use crate::scheduler::{OperationResult, Scheduler, Sequence, Step};
 use crate::session::Session;
@@ -43,6 +43,8 @@ const UNAUTHENTICATED_LIMITS: Limits =
 
 pub(crate) struct Pipeline {
     parser: Parser,
+    /// Set while the request at the start of the input is dropped as it arrives.
+    discarder: Option<Discarder>,
     pub(crate) session: Session,
     pub(crate) scheduler: Scheduler,
     replies: Replies,
@@ -59,12 +61,15 @@ pub(crate) struct Pipeline {
     /// Why the deferred lookups fail in the next turn.
     lookup_expiry_cause: Option<Cause>,
     is_closed: bool,
+    /// Whether the end of the open transaction closes it.
+    closes_after_transaction: bool,
 }
 
 impl Pipeline {
     pub(crate) fn new(shared: &Shared, address: SocketAddr) -> Self {
         Self {
             parser: Parser::default(),
+            discarder: None,
             session: Session::new(shared, address),
             scheduler: Scheduler::default(),
             replies: Replies::default(),
@@ -76,6 +81,7 @@ impl Pipeline {
             expiry_cause: Cause::Timeout,
             lookup_expiry_cause: None,
             is_closed: false,
+            closes_after_transaction: false,
         }
     }
 
@@ -172,6 +178,20 @@ impl Pipeline {
         self.is_closed = true;
     }
 
+    /// As [`Pipeline::close`], once no transaction is open. A client that reconnects between `MULTI` and `EXEC` would
+    /// send its remaining commands without `MULTI`.
+    pub(crate) fn close_after_transaction(&mut self) {
+        match self.session.is_in_transaction() {
+            true => self.closes_after_transaction = true,
+            false => self.close(),
+        }
+    }
+
+    /// Returns whether [`Pipeline::close_after_transaction`] has found a transaction open.
+    pub(crate) fn has_delayed_close(&self) -> bool {
+        self.closes_after_transaction
+    }
+
     /// Returns whether no further input will be used, and no further operation will start.
     #[inline]
     pub(crate) fn is_closed(&self) -> bool {
@@ -185,6 +205,13 @@ impl Pipeline {
         if length > self.expired_length {
             (self.expired_length, self.expiry_cause) = (length, cause);
         }
+    }
+
+    /// Frees the memory of the incomplete request at the start of the input, which has expired. It fails once the rest
+    /// has arrived.
+    #[cold]
+    pub(crate) fn discard_request(&mut self) {
+        (self.parser, self.discarder) = (Parser::default(), Some(Discarder::default()));
     }
 
     /// Lets the commands run that begin after the next `max_length` bytes of input.
@@ -250,10 +277,14 @@ impl Pipeline {
         max_length: usize,
         has_unread_commands: bool,
     ) {
-        let may_continue = has_unread_commands
-            || (self.session.may_resend_pipelines() && self.burst_length >= MIN_DIVIDED_BYTES);
+        let may_resend = self.session.may_resend_pipelines();
+        let bounds = PipelineBounds {
+            may_start_anywhere: may_resend,
+            may_continue: has_unread_commands
+                || (may_resend && self.burst_length >= MIN_DIVIDED_BYTES),
+        };
         let reply_count = self.replies.get_reply_count();
-        self.replies.encode_complete(&mut self.scheduler, may_continue, output, max_length);
+        self.replies.encode_complete(&mut self.scheduler, bounds, output, max_length);
         if self.replies.get_reply_count() < reply_count {
             self.read_timer.stop();
         }

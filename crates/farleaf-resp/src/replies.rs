@@ -27,6 +27,15 @@ struct Aggregate {
     error: Option<Error>,
 }
 
+/// What is known about where the pipelines of a client begin and end.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PipelineBounds {
+    /// Several callers may share the connection, as in the full-duplex mode of go-redis. A pipeline then need not find it idle.
+    pub(crate) may_start_anywhere: bool,
+    /// The newest pipeline may have commands that have not started.
+    pub(crate) may_continue: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Replies {
     queue: VecDeque<(Source, Protocol)>,
@@ -110,12 +119,11 @@ impl Replies {
     }
 
     /// Appends to `output` each reply that is complete and follows no incomplete one, until `output`
-    /// has `max_length` bytes. `scheduler` has the results of the operations in order. The pipeline
-    /// `may_continue` with commands that have not started.
+    /// has `max_length` bytes. `scheduler` has the results of the operations in order.
     pub(crate) fn encode_complete(
         &mut self,
         scheduler: &mut Scheduler,
-        may_continue: bool,
+        bounds: PipelineBounds,
         output: &mut Vec<u8>,
         max_length: usize,
     ) {
@@ -156,8 +164,8 @@ impl Replies {
                 }
             };
             if let Err(error) = outcome {
-                let precedes_writes =
-                    self.is_oldest_first && (may_continue || scheduler.may_apply_write());
+                let precedes_writes = (self.is_oldest_first || bounds.may_start_anywhere)
+                    && (bounds.may_continue || scheduler.may_apply_write());
                 write_failure(&mut Encoder { bytes: output, protocol }, &error, precedes_writes);
             }
             self.queue.pop_front();
@@ -227,7 +235,7 @@ impl Aggregate {
 }
 
 /// go-redis resends a whole pipeline whose first reply is `TRYAGAIN`, which would run its other writes
-/// twice. So the first command gets `UNKNOWN` if it `precedes_writes` that may take effect.
+/// twice. So a command that may be the first gets `UNKNOWN` if it `precedes_writes` that may take effect.
 #[cold]
 fn write_failure(encoder: &mut Encoder<'_>, error: &Error, precedes_writes: bool) {
     match error {
@@ -260,7 +268,12 @@ mod tests {
                 &mut create_step(),
             );
             scheduler.finish_operation(sequence, result, &mut create_step());
-            replies.encode_complete(&mut scheduler, false, &mut output, usize::MAX);
+            replies.encode_complete(
+                &mut scheduler,
+                PipelineBounds::default(),
+                &mut output,
+                usize::MAX,
+            );
         }
         String::from_utf8(output).unwrap()
     }
@@ -295,11 +308,31 @@ mod tests {
                 }
             }
             let mut output = Vec::new();
-            replies.encode_complete(&mut scheduler, has_unread_commands, &mut output, usize::MAX);
+            let bounds =
+                PipelineBounds { may_start_anywhere: false, may_continue: has_unread_commands };
+            replies.encode_complete(&mut scheduler, bounds, &mut output, usize::MAX);
             let lines: Vec<_> = str::from_utf8(&output).unwrap().lines().collect();
             assert!(lines[0].starts_with(expected), "{lines:?}");
             assert!(lines[1].starts_with("-TRYAGAIN "), "{lines:?}");
         }
+    }
+
+    #[test]
+    fn on_a_shared_connection_no_reply_before_an_applied_write_is_tryagain() {
+        let (mut replies, mut scheduler) = (Replies::default(), Scheduler::default());
+        for (sequence, is_applied) in (0..).zip([false, false, true, false]) {
+            let write = Write::for_increment(Bytes::from_slice(&[sequence as u8]), 1);
+            replies.push_source(Source::Operation, Protocol::Resp2);
+            scheduler.push_request(Request::Write(write), 0, Instant::now(), &mut create_step());
+            let result = is_applied.then_some(Response::Counter(1));
+            let result = result.ok_or(Error::NotApplied(Cause::NoBackup));
+            scheduler.finish_operation(sequence, result, &mut create_step());
+        }
+        let (bounds, mut output) =
+            (PipelineBounds { may_start_anywhere: true, may_continue: false }, Vec::new());
+        replies.encode_complete(&mut scheduler, bounds, &mut output, usize::MAX);
+        let codes = str::from_utf8(&output).unwrap().lines().filter_map(|it| it.split(' ').next());
+        assert_eq!(Vec::from_iter(codes), ["-UNKNOWN", "-UNKNOWN", ":1", "-TRYAGAIN"]);
     }
 
     #[test]

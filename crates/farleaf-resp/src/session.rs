@@ -13,6 +13,10 @@ use crate::snapshots::Snapshots;
 use crate::transaction::{Transaction, TransactionState};
 use crate::users::{DEFAULT_USER, Role};
 
+/// These libraries wait for the reply to `WATCH` and raise its error. They then return the connection to their pool
+/// without `UNWATCH`, so its next `EXEC` is that of another caller.
+const WATCH_AWAITING_LIBRARIES: [&str; 3] = ["redis-py", "valkey-py", "jedis"];
+
 pub(crate) struct Session {
     client: ListedClient,
     pub(crate) protocol: Protocol,
@@ -21,7 +25,7 @@ pub(crate) struct Session {
     role: Role,
     transaction: TransactionState,
     pub(crate) snapshots: Snapshots,
-    /// `WATCH` was refused. The client may not have waited for that reply, so its next `EXEC` fails too.
+    /// `WATCH` was refused. The client may not have noticed that reply, so its next `EXEC` fails too.
     has_watched: bool,
     has_sent_hello: bool,
     /// Whether the library of the client is go-redis, if it has named one.
@@ -47,7 +51,8 @@ impl Session {
 
     fn log_out(&mut self, shared: &Shared) {
         let is_open = shared.options.users.is_empty();
-        self.unauthenticated_since = (!is_open).then(Instant::now);
+        // A `RESET` before the login does not extend the time for it.
+        self.unauthenticated_since = self.unauthenticated_since.or((!is_open).then(Instant::now));
         self.set_user(DEFAULT_USER, if is_open { Role::Admin } else { Role::ReadOnly });
     }
 
@@ -85,7 +90,9 @@ impl Session {
             result @ Ok(Command::Local(Quit | Reset)) => result,
             result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction() => result,
             _ if self.unauthenticated_since.is_some() => Err(Refusal::NotAuthenticated),
-            result @ Ok(Command::Local(Exec | Discard)) => result,
+            result @ (Ok(Command::Local(Exec | Discard)) | Err(Refusal::WrongArity("exec"))) => {
+                result
+            }
             _ if matches!(self.transaction, TransactionState::Aborted { .. }) => {
                 Err(Refusal::AbortedTransaction)
             }
@@ -121,10 +128,22 @@ impl Session {
         }
     }
 
+    /// Makes the later commands of the open transaction fail, if there is one.
+    pub(crate) fn abort_transaction(&mut self) {
+        if let TransactionState::Open(_) = self.transaction {
+            self.transaction = TransactionState::Aborted { refused_count: 0 };
+        }
+    }
+
     /// Aborts the transaction, if there is one, and returns the reply to the command with `refusal`.
     pub(crate) fn record_refusal(&mut self, refusal: Refusal) -> Refusal {
         match &mut self.transaction {
             TransactionState::None => {}
+            // As in Valkey, a refused `EXEC` ends the transaction.
+            _ if refusal == Refusal::WrongArity("exec") => {
+                _ = self.take_transaction();
+                return Refusal::AbortingCommand(Box::new(refusal));
+            }
             TransactionState::Open(_) => {
                 self.transaction = TransactionState::Aborted { refused_count: 1 };
                 return Refusal::AbortingCommand(Box::new(refusal));
@@ -235,7 +254,9 @@ impl Session {
                 encoder.write_status("OK");
             }
             (LocalCommand::Watch, _) => {
-                self.has_watched = true;
+                self.has_watched = self.client.with_record(|record| {
+                    !WATCH_AWAITING_LIBRARIES.iter().any(|it| record.library_name.starts_with(it))
+                });
                 return Err(Refusal::Watch);
             }
             (LocalCommand::Unwatch, _) => {

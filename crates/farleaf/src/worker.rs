@@ -172,6 +172,13 @@ impl Worker {
         self.engine.submit_backdated(tag, request, self.driver.convert_instant(started_at));
     }
 
+    /// Returns for how long the machine has been suspended, from the start of this worker until its latest poll. Timeouts
+    /// count that time, and [`Instant`] does not. So after an increase, pass no earlier instant to [`Worker::submit_backdated`].
+    #[inline]
+    pub fn get_suspended_duration(&self) -> Duration {
+        self.driver.get_suspended_duration()
+    }
+
     /// The deadline of a request must not start at the last poll.
     #[inline]
     fn refresh_time(&mut self) {

@@ -1,7 +1,8 @@
-//! The right of one connection at a time to keep a reply outside of the memory budget.
+//! The right of one connection at a time to keep a reply or an incomplete request outside of the memory budget.
 //!
-//! A reply to `MGET` can exceed any share, and stays for as long as its client takes to read it. The oldest
-//! command that waits for the exemption gets it next, and gets the shared memory that becomes free meanwhile.
+//! A reply to `MGET` can exceed any share, and stays for as long as its client takes to read it. So does a
+//! request or a transaction for as long as its client takes to send it. The oldest command that waits for the exemption
+//! gets it next, and gets the shared memory that becomes free meanwhile.
 
 use std::collections::BTreeSet;
 use std::time::Instant;

@@ -4,6 +4,7 @@ use std::io;
 use std::time::Instant;
 
 use farleaf::Cause;
+use farleaf_tls::TlsCodec;
 
 use super::{Connection, Progress};
 use crate::admission::{Grant, LANES, Lane};
@@ -55,9 +56,25 @@ impl Connection {
     /// Sends the complete replies with one system call, and starts commands after at most one more.
     /// Call [`Liveness::update_proof`] before it.
     pub(crate) fn run_turn(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
+        if !self.awaits_request() || self.socket.get_unsent_length() > 0 {
+            self.request_awaited_since = turn.step.now;
+        }
         let progress = self.transfer_commands(turn);
+        if self.socket.get_tls().is_some_and(TlsCodec::is_near_record_limit) {
+            self.close_at_record_limit();
+        }
         self.liveness.record_turn_end(&self.socket);
         progress
+    }
+
+    /// Ends the connection while every command that runs can still get its reply.
+    #[cold]
+    fn close_at_record_limit(&mut self) {
+        if !self.pipeline.is_closed() && !self.pipeline.has_delayed_close() {
+            let peer = self.socket.get_peer_address();
+            tracing::info!(%peer, "closing a connection near the record limit of its TLS 1.2 cipher");
+            self.pipeline.close_after_transaction();
+        }
     }
 
     fn transfer_commands(&mut self, turn: &mut Turn<'_>) -> io::Result<Progress> {
@@ -74,8 +91,10 @@ impl Connection {
             turn.grant.is_admitted[Lane::Write as usize] = false;
             turn.grant.is_admitted[Lane::Delete as usize] = false;
         }
+        self.discard_expired_request(turn.grant);
         let mut room = self.create_room(turn);
         let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
+        let was_request_blocked = self.incomplete_length > 0 && self.needs_exemption(turn.grant);
         let stop_reason = if self.socket.get_unsent_length() < limits.unsent_bytes {
             self.receive_and_start(&mut room, turn)?
         } else if self.socket.get_received_length() >= limits.input_bytes {
@@ -95,6 +114,8 @@ impl Connection {
         self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
         if self.receive_for_proof(&mut room, turn)?
             || self.can_continue(stop_reason, &room, free_bytes)
+            // The request has been completed within its buffer, and gets room in the next turn.
+            || (was_request_blocked && !self.needs_exemption(turn.grant))
         {
             return Ok(Progress::Runnable);
         }
@@ -163,18 +184,46 @@ impl Connection {
         (!self.is_stalled && self.needs_exemption(grant)).then_some(Progress::NotExempt)
     }
 
+    /// Returns the memory that only the exemption lets grow.
+    #[inline]
+    pub(crate) fn get_oversized_bytes(&self, grant: Grant) -> usize {
+        self.get_oversized_reply_bytes(grant) + self.get_oversized_request_bytes(grant)
+    }
+
+    /// Returns the size of the incomplete request and the open transaction if it exceeds `grant`, and otherwise 0.
+    /// Without that limit, clients that never finish them could take the memory that complete commands need.
+    #[inline]
+    fn get_oversized_request_bytes(&self, grant: Grant) -> usize {
+        let length = self.incomplete_length + self.pipeline.session.get_queued_bytes();
+        let min_bytes = if grant.is_reserve_low { MIN_LOCAL_BYTES } else { MIN_GRANTED_BYTES };
+        if length > min_bytes && self.get_used_bytes() >= grant.allowed_bytes { length } else { 0 }
+    }
+
     /// Returns the size of the incomplete and the unsent replies if it exceeds `grant`, and otherwise 0.
     #[inline]
-    pub(crate) fn get_oversized_reply_bytes(&self, grant: Grant) -> usize {
+    fn get_oversized_reply_bytes(&self, grant: Grant) -> usize {
         let length = self.pipeline.get_incomplete_reply_length() + self.socket.get_unsent_length();
         if length > grant.allowed_bytes.max(MIN_GRANTED_BYTES) { length } else { 0 }
     }
 
     #[inline]
     fn needs_exemption(&self, grant: Grant) -> bool {
-        self.get_oversized_reply_bytes(grant) > 0
+        self.get_oversized_bytes(grant) > 0
             && !grant.is_exempt
             && !self.pipeline.has_expired_input()
+    }
+
+    /// Drops an incomplete request that has expired and has no room to grow. It would otherwise keep its memory until
+    /// each one before it has had the exemption.
+    #[inline]
+    fn discard_expired_request(&mut self, grant: Grant) {
+        if self.incomplete_length > MIN_LOCAL_BYTES
+            && self.pipeline.has_expired_input()
+            && self.get_oversized_request_bytes(grant) > 0
+        {
+            self.pipeline.discard_request();
+            self.incomplete_length = 0;
+        }
     }
 
     fn create_room(&self, turn: &Turn<'_>) -> Room {
@@ -228,11 +277,14 @@ impl Connection {
     /// that is not admitted receives only into a buffer of the initial size.
     fn receive_input(&mut self, room: &mut Room, turn: &Turn<'_>) -> io::Result<bool> {
         let is_small = self.socket.get_input().len() < MIN_LOCAL_BYTES;
-        if room.free_bytes == 0 || (turn.grant.window == 0 && !is_small) {
+        let has_room = room.free_bytes > 0 || (!is_small && self.socket.has_input_room());
+        if !has_room || (turn.grant.window == 0 && !is_small) {
             return Ok(false);
         }
         let capacity_bytes = self.socket.get_capacity_bytes();
-        let can_grow = self.is_streaming && room.free_bytes > 4 * STREAMING_INPUT_BYTES;
+        let can_grow = self.is_streaming
+            && room.free_bytes > 4 * STREAMING_INPUT_BYTES
+            && self.pipeline.is_authenticated();
         if can_grow {
             self.socket.reserve_input(STREAMING_INPUT_BYTES);
         }
@@ -265,10 +317,19 @@ impl Connection {
     }
 
     fn start_commands(&mut self, room: &mut Room, turn: &mut Turn<'_>) -> StopReason {
-        let mut input = self.socket.get_input();
+        let (mut input, queued_bytes) =
+            (self.socket.get_input(), self.pipeline.session.get_queued_bytes());
         let stop_reason = self.pipeline.start_commands(&mut input, room, turn);
         let consumed_length = self.socket.get_input().len() - input.len();
+        self.incomplete_length =
+            if stop_reason == StopReason::IncompleteInput { input.len() } else { 0 };
         self.socket.consume_input(consumed_length);
+        if consumed_length > 0
+            && !(1..=self.pipeline.session.get_queued_bytes()).contains(&queued_bytes)
+        {
+            // No transaction was open, or it has ended.
+            self.request_awaited_since = turn.step.now;
+        }
         if consumed_length > 0 && self.pipeline.scheduler.get_operation_count() == 0 {
             // Commands without an operation have finished already.
             self.timer.advance_start(turn.observed_at);

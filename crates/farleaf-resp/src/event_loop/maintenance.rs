@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use farleaf::{EngineState, JoinError};
 
-use super::EventLoop;
+use super::{EventLoop, TRANSACTION_SHUTDOWN_TIMEOUT};
 use crate::metrics::Snapshot;
 
 /// During a shutdown, a client may accept none of its replies for this long.
@@ -64,7 +64,18 @@ impl EventLoop {
                 return self.evict_connection(index, "the client does not read its last replies");
             }
         }
-        let cancelled_length = if self.cancellation_deadline.is_some_and(|it| it <= now) {
+        let mut cancellation_deadline = self.cancellation_deadline;
+        if let Some(deadline) =
+            cancellation_deadline.as_mut().filter(|_| connection.pipeline.has_delayed_close())
+        {
+            *deadline += TRANSACTION_SHUTDOWN_TIMEOUT;
+            // An `EXEC` that has arrived by now has as long as any other command.
+            if *deadline <= now + 2 * timeout && !connection.pipeline.is_closed() {
+                connection.pipeline.close();
+                self.run_queue.push_now(index);
+            }
+        }
+        let cancelled_length = if cancellation_deadline.is_some_and(|it| it <= now) {
             Some(usize::MAX)
         } else {
             // The client may be connected after all, and its later commands then run.
@@ -95,6 +106,20 @@ impl EventLoop {
             && let Some((_, index)) = stalled.pop()
         {
             self.evict_connection(index, "the client has stalled, and others wait for its memory");
+        }
+    }
+
+    /// Closes unauthenticated connections, largest first, until they are far enough below their limit that this search is rare.
+    #[cold]
+    pub(super) fn evict_unauthenticated_connections(&mut self) {
+        let sizes =
+            self.connections.iter().map(|(index, it)| (it.account.unauthenticated_bytes, index));
+        let mut sizes = Vec::from_iter(sizes.filter(|&(byte_count, _)| byte_count > 0));
+        sizes.sort_unstable();
+        while self.admission.get_unauthenticated_percent() > 75
+            && let Some((_, index)) = sizes.pop()
+        {
+            self.evict_connection(index, "the unauthenticated clients have too much memory");
         }
     }
 

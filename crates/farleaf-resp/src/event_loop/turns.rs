@@ -38,6 +38,7 @@ impl EventLoop {
         self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
         let (command_count, large_read_start) =
             (self.counters.command_count, connection.account.large_read_start);
+        let had_hangup = connection.socket.has_hangup();
         self.step.combining_bytes = 0;
         let progress = connection.run_turn(&mut Turn {
             shared: &self.shared,
@@ -47,6 +48,7 @@ impl EventLoop {
             step: &mut self.step,
             buffer: &mut self.buffer,
         });
+        let is_authenticated = connection.pipeline.is_authenticated();
         if self.counters.command_count > command_count {
             let pending_count = connection.pipeline.get_pending_count();
             self.admission.record_commands(&mut connection.account, pending_count, now);
@@ -56,12 +58,20 @@ impl EventLoop {
             }
         }
         self.submit_operations(index);
+        if self.connections[index].has_new_tls_hangup(had_hangup) {
+            self.admission.record_abandonment(now);
+            self.has_cancellation |= self.connections[index].cancel_commands(usize::MAX);
+            self.run_queue.push_now(index);
+        }
         self.update_account(index, grant);
         let timeout = self.shared.options.client.get_timeout();
         let has_large_read_expired = large_read_start.is_some_and(|it| {
             Some(it) != self.connections[index].account.large_read_start && now - it >= timeout
         });
         self.schedule_connection(index, progress, was_backlogged, now);
+        if !is_authenticated && self.admission.get_unauthenticated_percent() > 100 {
+            self.evict_unauthenticated_connections();
+        }
         if has_large_read_expired {
             self.expire_large_reads(timeout / LARGE_READ_EXPIRY_DIVISOR, now);
         }
@@ -70,13 +80,15 @@ impl EventLoop {
     /// Records what the connection at `index` holds after a turn with `grant`.
     fn update_account(&mut self, index: usize, grant: Grant) {
         let connection = &mut self.connections[index];
-        if self.admission.is_memory_scarce() {
+        let is_authenticated = connection.pipeline.is_authenticated();
+        if self.admission.is_memory_scarce() || !is_authenticated {
             connection.shrink_buffers();
         }
         let (used_bytes, oversized_bytes) =
-            (connection.get_used_bytes(), connection.get_oversized_reply_bytes(grant));
+            (connection.get_used_bytes(), connection.get_oversized_bytes(grant));
         let (read_start, account) = (connection.get_large_read_start(), &mut connection.account);
         self.admission.set_used_bytes(account, used_bytes);
+        self.admission.set_authenticated(account, is_authenticated);
         self.admission.set_large_reply(account, oversized_bytes, read_start);
         if self.admission.has_large_buffers() {
             self.shared.has_large_buffers.store(true, Relaxed);

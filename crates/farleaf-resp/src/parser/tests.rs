@@ -112,3 +112,33 @@ fn an_oversized_request_is_refused_before_its_body_arrives() {
     assert!(matches!(parse_in_chunks(&encode_with_length(4096), 7), Ok(Some((_, 4096)))));
     assert!(parse_in_chunks(&encode_with_length(4097), 7).is_err());
 }
+
+#[test]
+fn a_discarded_request_ends_where_the_parsed_one_does() {
+    for seed in 0..20_000 {
+        let mut random = Rng::with_seed(seed);
+        let arguments =
+            Vec::from_iter((0..random.usize(..5)).map(|_| generate_bytes(&mut random, 14)));
+        let mut input = [encode_request(&arguments), b"PING\r\n".to_vec()].concat();
+        let start = random.usize(..input.len());
+        input.splice(start..start, generate_bytes(&mut random, 1));
+        let (mut discarder, mut position, mut result) = (Discarder::default(), 0, Ok(false));
+        for end in (0..input.len()).step_by(random.usize(1..9)).chain([input.len()]) {
+            if result == Ok(false) {
+                let mut rest = &input[position..end];
+                result = discarder.discard_input(&mut rest);
+                position = end - rest.len();
+            }
+        }
+        match parse_in_chunks(&input, 1) {
+            Ok(Some((_, length))) => {
+                assert_eq!((result, position), (Ok(true), length), "seed {seed}")
+            }
+            Ok(None) => assert_eq!(result, Ok(false), "seed {seed}"),
+            Err(error @ ProtocolError::Expected(_)) => {
+                assert_eq!(result, Err(error), "seed {seed}")
+            }
+            Err(_) => {}
+        }
+    }
+}

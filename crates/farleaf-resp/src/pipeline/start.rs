@@ -4,11 +4,12 @@ use std::time::Instant;
 
 use farleaf::{Error, Request};
 
-use super::Pipeline;
+use super::{MIN_DIVIDED_BYTES, Pipeline};
 use crate::admission::{Grant, Lane, MAX_WINDOW};
 use crate::commands::{Command, KeyCommand, KeysCommand, LocalCommand, RangeCommand, Refusal};
 use crate::encoder::Encoder;
 use crate::metrics::Counters;
+use crate::parser::ProtocolError;
 use crate::range_requests::parse_range_command;
 use crate::reply_format::{ReplyPlan, Source};
 use crate::requests::{check_key, create_key_request, parse_single_key};
@@ -77,6 +78,11 @@ impl Pipeline {
         if self.scheduler.has_deferred_lookup() && !self.resume_lookups(room, turn) {
             return StopReason::GrantUsed;
         }
+        if self.discarder.is_some()
+            && let Some(stop_reason) = self.discard_input(input, turn)
+        {
+            return stop_reason;
+        }
         // Empty requests and keys take no room among the replies, and must not extend the turn.
         for _ in 0..if self.has_expired_input() { MAX_EXPIRED_PER_TURN } else { MAX_WINDOW } {
             if self.is_closed() {
@@ -88,12 +94,7 @@ impl Pipeline {
             let length = match self.parser.parse(input, self.get_limits().request_bytes) {
                 Ok(Some(length)) => length,
                 Ok(None) => return StopReason::IncompleteInput,
-                Err(error) => {
-                    let code = if self.is_authenticated() { "ERR" } else { "NOAUTH" };
-                    self.push_error(format_args!("{code} Protocol error: {error}"), turn.buffer);
-                    self.close();
-                    return StopReason::Closed;
-                }
+                Err(error) => return self.close_with_error(error, turn.buffer),
             };
             if room.free_bytes == 0
                 || (room.is_exempt && !self.has_waiting_read())
@@ -124,9 +125,48 @@ impl Pipeline {
                 self.expired_length = self.expired_length.saturating_sub(length);
                 self.burst_length += length;
                 turn.counters.command_count += 1;
+                self.is_closed |=
+                    self.closes_after_transaction && !self.session.is_in_transaction();
             }
         }
         StopReason::WindowFull
+    }
+
+    #[cold]
+    fn close_with_error(&mut self, error: ProtocolError, buffer: &mut Vec<u8>) -> StopReason {
+        let code = if self.is_authenticated() { "ERR" } else { "NOAUTH" };
+        self.push_error(format_args!("{code} Protocol error: {error}"), buffer);
+        self.close();
+        StopReason::Closed
+    }
+
+    /// Continues [`Pipeline::discard_request`]. Returns `None` once the request has ended and has its failure.
+    #[cold]
+    fn discard_input(&mut self, input: &mut &[u8], turn: &mut Turn<'_>) -> Option<StopReason> {
+        if self.is_closed() {
+            return Some(StopReason::Closed);
+        } else if !self.is_below_limits() {
+            return Some(StopReason::WindowFull);
+        }
+        let (initial_length, result) = (input.len(), self.discarder.as_mut()?.discard_input(input));
+        self.expired_length = self.expired_length.saturating_sub(initial_length - input.len());
+        match result {
+            Ok(true) => self.discarder = None,
+            Ok(false) => return Some(StopReason::IncompleteInput),
+            Err(error) => return Some(self.close_with_error(error, turn.buffer)),
+        }
+        let error = Error::NotApplied(self.expiry_cause);
+        if self.session.is_in_transaction() {
+            let refusal = self.session.record_refusal(Refusal::Expired(error));
+            self.push_error(refusal, turn.buffer);
+        } else {
+            self.replies.push_source(Source::Operation, self.session.protocol);
+            self.scheduler.push_failure(error, turn.step.now);
+        }
+        self.burst_length += MIN_DIVIDED_BYTES;
+        turn.counters.command_count += 1;
+        turn.counters.expired_count += 1;
+        None
     }
 
     /// Runs the deferred lookups again, or fails them if they have expired. Returns whether none is left.

@@ -66,6 +66,43 @@ fn an_unauthenticated_connection_has_a_small_request_limit_and_a_timeout() {
 }
 
 #[test]
+fn reset_does_not_extend_the_time_to_authenticate() {
+    let fixture = Fixture::start_with(|options| {
+        options.password = Token::new("secret");
+        options.client_timeout = Duration::from_secs(1);
+    });
+    let mut client = fixture.connect();
+    wait_until(|| client.0.get_mut().write_all(b"RESET\r\n").is_err());
+}
+
+#[test]
+fn unauthenticated_connections_share_a_small_budget_and_the_largest_are_closed() {
+    let fixture = Fixture::start_with(|options| {
+        options.password = Token::new("secret");
+        options.max_buffered_bytes_per_thread = 16 << 20;
+        options.client_timeout = Duration::from_secs(600);
+    });
+    let mut user = fixture.connect();
+    user.send("AUTH sec");
+    let _strangers = [0; 100].map(|_| {
+        let mut stranger = fixture.connect();
+        stranger.send(format!("*1\r\n$16000\r\n{}", "x".repeat(15_000)));
+        stranger
+    });
+    let mut observer = fixture.connect();
+    observer.check_script(&[("AUTH secret", "+OK")]);
+    wait_until(|| observer.run_command("CLIENT LIST").matches("id=").count() < 50);
+    user.check_script(&[("ret", "+OK")]);
+}
+
+#[test]
+fn command_info_refuses_more_names_than_its_limit() {
+    Fixture::start()
+        .connect()
+        .check_script(&[(&format!("COMMAND INFO{}", " get".repeat(1025)), "-ERR COMMAND INFO")]);
+}
+
+#[test]
 fn connections_beyond_the_limit_are_refused_until_one_closes() {
     let fixture = Fixture::start_with(|options| options.max_connections = 2);
     let [first, _second, third] = [0; 3].map(|_| fixture.connect());

@@ -1,6 +1,6 @@
 //! Clients that hold memory for long block no other, and no command waits for it beyond its timeout.
 
-use std::io::{BufRead, Read};
+use std::io::{BufRead, Read, Write};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -315,4 +315,50 @@ fn a_pipeline_that_stalls_within_its_first_512_bytes_runs_its_write_once() {
         insert_reply != ":0",
         "known issue: a short pipeline that a proxy has divided ran twice"
     );
+}
+
+/// Runs commands while 30 clients each send `start` of 1 MiB, and then `piece` ten times per second.
+fn check_beside_slow_senders(start: &str, piece: &str) {
+    let fixture = start_with_memory_bound(16 << 20, Duration::ZERO, Duration::from_secs(5));
+    let mut client = fixture.connect();
+    let senders = [0; 30].map(|_| {
+        let mut sender = fixture.connect().0.into_inner();
+        let (stream, start, piece) =
+            (sender.try_clone().unwrap(), start.to_owned(), piece.to_owned());
+        thread::spawn(move || {
+            let mut result = sender.write_all(start.as_bytes());
+            while result.is_ok() {
+                thread::sleep(Duration::from_millis(100));
+                result = sender.write_all(piece.as_bytes());
+            }
+        });
+        stream
+    });
+    for _ in 0..20 {
+        thread::sleep(Duration::from_millis(50));
+        client.check_script(&[("SET k v", "+OK"), ("GET k", r#""v""#)]);
+    }
+    let text = "x".repeat(2 << 20);
+    // It can wait for the memory of the senders until it expires itself.
+    wait_until(|| {
+        client.send(format!("*2\r\n$4\r\nECHO\r\n${}\r\n{text}\r\n", text.len()));
+        let reply = client.receive_reply();
+        assert!(reply == format!("{text:?}") || reply.starts_with("-TRYAGAIN "), "{reply:.80}");
+        !reply.starts_with('-')
+    });
+    senders.iter().for_each(|sender| _ = sender.shutdown(std::net::Shutdown::Both));
+}
+
+#[test]
+fn requests_that_grow_by_single_bytes_block_no_other_connection() {
+    check_beside_slow_senders(
+        &format!("*2\r\n$4\r\nECHO\r\n$4000000\r\n{}", "x".repeat(1 << 20)),
+        "x",
+    );
+}
+
+#[test]
+fn transactions_that_grow_by_single_commands_block_no_other_connection() {
+    let command = format!("*2\r\n$4\r\nECHO\r\n$16384\r\n{}\r\n", "x".repeat(16384));
+    check_beside_slow_senders(&format!("MULTI\r\n{}", command.repeat(64)), "PING\r\n");
 }

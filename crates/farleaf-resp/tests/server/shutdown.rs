@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use farleaf::blocking::Client;
+use farleaf_resp::{Server, ServerOptions};
 
 use crate::support::*;
 
@@ -62,4 +63,38 @@ fn a_connection_that_is_accepted_during_the_stop_runs_no_later_command() {
         }
         stopping.join().unwrap();
     }
+}
+
+/// Returns a client whose transaction was open when the server began to stop, and the thread of that stop.
+fn stop_within_transaction(server: Server) -> (RawClient, thread::JoinHandle<()>) {
+    let [mut client, mut idle] = [0; 2].map(|_| RawClient::connect(server.get_address()));
+    idle.check_script(&[("PING", "+PONG")]);
+    client.check_script(&[("MULTI", "+OK"), ("DECRBY a 10", "+QUEUED")]);
+    let stopping = thread::spawn(|| server.shutdown());
+    assert_eq!(idle.read_until_close(), "");
+    (client, stopping)
+}
+
+#[test]
+fn an_open_transaction_can_finish_and_is_the_last_command_of_its_connection() {
+    let Fixture { server, cluster: _cluster } = Fixture::start();
+    let (mut client, stopping) = stop_within_transaction(server);
+    client.send("INCRBY b 10\r\nEXEC\r\nPING\r\n");
+    assert_eq!(client.read_until_close(), "+QUEUED\r\n*2\r\n:-10\r\n:10\r\n");
+    stopping.join().unwrap();
+}
+
+/// The client reconnects by itself, as ioredis does, and cannot tell that its transaction has ended.
+#[test]
+#[should_panic(expected = "known issue: half of a transaction")]
+fn a_transaction_that_continues_on_a_new_connection_applies_whole_or_not_at_all() {
+    let Fixture { server, cluster } = Fixture::start();
+    let (client, stopping) = stop_within_transaction(server);
+    assert_eq!(client.read_until_close(), "");
+    stopping.join().unwrap();
+    let server = Server::start(ServerOptions::new("127.0.0.1:0", cluster.get_options())).unwrap();
+    let mut client = RawClient::connect(server.get_address());
+    client.run_command("INCRBY b 10");
+    client.check_script(&[("EXEC", "-ERR EXEC without MULTI"), ("GET a", "$-1")]);
+    assert!(client.run_command("GET b") == "$-1", "known issue: half of a transaction is applied");
 }

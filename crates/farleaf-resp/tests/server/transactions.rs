@@ -158,3 +158,28 @@ fn concurrent_pipelines_of_transfers_keep_their_sum() {
     });
     fixture.connect().check_script(&[("MGET a b c", r#"*["-150" "0" "150"]"#)]);
 }
+
+#[test]
+fn a_refused_watch_of_a_library_that_raises_its_error_fails_no_later_transaction() {
+    Fixture::start().connect().check_script(&[
+        ("CLIENT SETINFO LIB-NAME redis-py(django-redis_v7)", "+OK"),
+        ("WATCH k", "-ERR Farleaf does not support WATCH"),
+        ("MULTI", "+OK"),
+        ("SET k v", "+QUEUED"),
+        ("EXEC", "*[+OK]"),
+    ]);
+}
+
+#[test]
+fn an_exec_with_an_argument_ends_its_transaction() {
+    let fixture = Fixture::start();
+    for queued in [("SET k v", "+QUEUED"), ("OTHER", "-EXECABORT")] {
+        fixture.connect().check_script(&[
+            ("MULTI", "+OK"),
+            queued,
+            ("EXEC now", "-EXECABORT Transaction discarded because of: ERR wrong number"),
+            ("GET k", "$-1"),
+            ("EXEC now", "-ERR wrong number"),
+        ]);
+    }
+}

@@ -132,6 +132,7 @@ impl Driver {
         self.receive_replies();
         self.run_and_send(&mut poll_tasks);
         self.work_clock.end_turn(self.fabric.get_time());
+        self.poller.measure_suspends(self.fabric.get_time());
         Ok(())
     }
 
@@ -146,6 +147,12 @@ impl Driver {
     #[inline]
     pub(crate) fn convert_instant(&self, instant: Instant) -> Timestamp {
         self.poller.convert_instant(instant)
+    }
+
+    /// Returns for how long the machine has been suspended, up to the end of the latest turn.
+    #[inline]
+    pub(crate) fn get_suspended_duration(&self) -> Duration {
+        self.poller.suspended_duration
     }
 
     /// Returns the registry for the caller's own sockets. Their tokens must be below

@@ -3,6 +3,9 @@
 //! The timeout of `epoll_wait` is in milliseconds, so a timerfd in the epoll set ends the wait
 //! instead. The timer is set only when it must fire earlier than it already will, so a busy worker
 //! seldom touches it.
+//!
+//! The clock is `CLOCK_BOOTTIME`. [`Instant`] stands still during a suspend of the machine, after which a request
+//! would run although its caller has given up.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -13,8 +16,8 @@ use farleaf_fabric::{SpinPolicy, Timestamp};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
 };
 
 use super::signal::Signal;
@@ -28,8 +31,17 @@ pub(super) struct Poller {
     pub(super) events: Events,
     pub(super) signal: Arc<Signal>,
     origin: Instant,
+    /// The result of [`read_boot_time`] at `origin`.
+    boot_origin: Duration,
+    /// The part of the clock that [`Instant`] lacks.
+    pub(super) suspended_duration: Duration,
     timer: OwnedFd,
     timer_deadline: Timestamp,
+}
+
+#[inline]
+fn read_boot_time() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the boot time is not negative")
 }
 
 impl Poller {
@@ -40,8 +52,18 @@ impl Poller {
         let mut source = SourceFd(&timer.as_raw_fd());
         poll.registry().register(&mut source, TIMER_TOKEN, Interest::READABLE)?;
         let events = Events::with_capacity(MAX_EVENTS_PER_WAIT);
-        let origin = Instant::now();
-        Ok(Self { poll, events, signal, origin, timer, timer_deadline: Timestamp(0) })
+        let (boot_origin, origin, suspended_duration) =
+            (read_boot_time(), Instant::now(), Duration::ZERO);
+        Ok(Self {
+            poll,
+            events,
+            signal,
+            origin,
+            boot_origin,
+            suspended_duration,
+            timer,
+            timer_deadline: Timestamp(0),
+        })
     }
 
     pub(super) fn get_registry(&self) -> &Registry {
@@ -49,13 +71,20 @@ impl Poller {
     }
 
     pub(super) fn read_clock(&self) -> Timestamp {
-        self.convert_instant(Instant::now())
+        Timestamp(0) + (read_boot_time() - self.boot_origin)
     }
 
-    /// Returns the time that the clock shows at `instant`, or 0 if that precedes this poller.
+    /// Updates `suspended_duration` from an earlier `time` of the clock. A delay since then only lowers the estimate.
+    pub(super) fn measure_suspends(&mut self, time: Timestamp) {
+        let duration = (time - Timestamp(0)).saturating_sub(self.origin.elapsed());
+        self.suspended_duration = self.suspended_duration.max(duration);
+    }
+
+    /// Returns the time that the clock shows at `instant`, if that follows the start of this poller and the last
+    /// suspend that it has measured.
     #[inline]
     pub(super) fn convert_instant(&self, instant: Instant) -> Timestamp {
-        Timestamp(0) + instant.saturating_duration_since(self.origin)
+        Timestamp(0) + self.suspended_duration + instant.saturating_duration_since(self.origin)
     }
 
     /// Collects the events that are ready now.
