@@ -5,8 +5,9 @@ import subprocess
 
 import psutil
 import pytest
-from cluster import EXECUTABLE, create_environment, start_cluster
 from deployment import wait_until
+
+from cluster import EXECUTABLE, create_environment, start_cluster
 
 PID_NAMESPACE = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"]
 

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -46,12 +46,12 @@ def wait_until(condition: Callable[[], bool], interval_seconds: float = 0.05) ->
 
 @contextmanager
 def run_compute_server(
-    executable: Path, pool: Cluster, log_file: IO[bytes] | None = None
+    executable: Path, pool: Cluster, log_file: IO[bytes] | None = None, options: Sequence[str] = ()
 ) -> Iterator[Cluster]:
     with (
         reserve_addresses(1) as [address],
         subprocess.Popen(
-            [str(executable), "serve", "--listen", address, "--threads", "2"],
+            [str(executable), "serve", "--listen", address, "--threads", "2", *options],
             env=create_environment(FARLEAF_MEMORY=pool.memory_servers),
             stdout=subprocess.PIPE,
             stderr=log_file,
@@ -145,11 +145,11 @@ def test_a_data_directory_opens_before_and_after_the_upgrade(
                 client.incr("count")
             with pytest.raises(redis.ResponseError, match="farleaf upgrade"):
                 client.mset({"count": 7, "other": 7})
-            for level in (3, 4):
+            for level in (3, 5):
                 new_entries = {b"level %d:%d" % (level, index): b"new" for index in range(2_000)}
                 write_entries(server, new_entries)
                 expected |= new_entries
-                assert "level 4" in pool.run_program(EXECUTABLE, "upgrade")
+                assert "level 5" in pool.run_program(EXECUTABLE, "upgrade")
                 assert_entries_equal(pool, EXECUTABLE, expected)
                 assert_lookups_equal(server, expected)
             assert client.msetnx({"count": 7, "other": 7})
@@ -161,7 +161,7 @@ def test_a_data_directory_opens_before_and_after_the_upgrade(
 
             wait_until(has_all_copies)
         with run_memory_servers(EXECUTABLE, addresses, tmp_path) as pool:
-            assert get_status(pool, EXECUTABLE)["format_level"] == 4
+            assert get_status(pool, EXECUTABLE)["format_level"] == 5
             assert_entries_equal(pool, EXECUTABLE, expected)
 
 
@@ -220,7 +220,7 @@ def test_a_pool_that_was_stopped_during_a_move_finishes_it(
                 new_entries = {key: b"new" for key in list(expected)[::20]}
                 write_entries(server, new_entries)
                 expected |= new_entries
-                assert "level 4" in pool.run_program(EXECUTABLE, "upgrade")
+                assert "level 5" in pool.run_program(EXECUTABLE, "upgrade")
                 wait_until(lambda: not get_status(pool, EXECUTABLE)["is_reconfiguring"])
                 assert_lookups_equal(server, expected)
             try:

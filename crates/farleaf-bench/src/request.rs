@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use farleaf::{Bytes, Condition, KeyRange, Request, Response, SnapshotPriority, Write, WriteBatch};
+use farleaf::{Bytes, Condition, KeyRange, Request, Response, Write, WriteBatch};
 
 use crate::scenario::{EntryId, Extent, Operation, Scan, Scenario, WriteId};
 use crate::view::{Problem, View, Violation};
@@ -65,9 +65,7 @@ pub(crate) fn create_request(
             range: scenario.create_range(&Extent { depot, indexes: indexes.clone() }),
             exact_limit: if is_estimate { 0 } else { u64::MAX },
         },
-        Operation::Scan(Scan { is_snapshot: true, .. }) => {
-            Request::CreateSnapshot(SnapshotPriority::Normal)
-        }
+        Operation::Scan(Scan { is_snapshot: true, .. }) => Request::CreateSnapshot,
         Operation::Scan(ref scan) => create_page_request(scenario, scan, last_key),
         Operation::Trim { depot, cutoff } => {
             Request::DeleteRange(scenario.get_depot_range(depot, cutoff))

@@ -49,7 +49,7 @@ pub struct LeaseId(pub u64);
 pub struct SnapshotId(pub u64);
 
 /// Which snapshots give way when they are too many or need too much memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotPriority {
     /// For the clients of a service, which must not keep a dump from running. It leaves room for other snapshots, and
     /// ends first when their memory is exhausted.
@@ -108,14 +108,16 @@ pub enum Call {
     PermitStop,
     /// Preserves the present contents of `ranges`, which are byte offsets of whole pages of the data region. Frames
     /// that write to that region then wait for `ConfirmSnapshot`, for a bounded time. Answers [`Answer::Done`]
-    /// without a wait for the redo log. It is refused if the server has the most snapshots that `priority` allows.
-    StartSnapshot { snapshot: SnapshotId, priority: SnapshotPriority, ranges: Vec<Range<u64>> },
+    /// without a wait for the redo log. It is refused if the server has [`MAX_SNAPSHOTS`].
+    StartSnapshot { snapshot: SnapshotId, ranges: Vec<Range<u64>> },
     /// Resumes the writes. Answers [`Answer::Done`] if none has reached the ranges of `snapshot` since its start.
     ConfirmSnapshot { snapshot: SnapshotId },
     /// Keeps `snapshot` for [`SNAPSHOT_TIMEOUT`]. Answers [`Answer::Done`] if it can still be read.
     RenewSnapshot { snapshot: SnapshotId },
     /// Ends `snapshot`, if it exists. Answers [`Answer::Done`].
     ReleaseSnapshot { snapshot: SnapshotId },
+    /// As `StartSnapshot`, with [`SnapshotPriority::Low`]. It needs [`FormatLevel::LEVEL_5`].
+    StartLowPrioritySnapshot { snapshot: SnapshotId, ranges: Vec<Range<u64>> },
 }
 
 /// The reply to a [`Call`].

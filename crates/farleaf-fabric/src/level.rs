@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// Selects the formats that the programs of a pool may write. A pool has one level, which only an
-/// upgrade raises. A release supports two consecutive levels, so it runs beside the previous release.
+/// upgrade raises. A release supports the level of the previous one, so it runs beside that release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FormatLevel(pub u32);
 
@@ -12,8 +12,10 @@ impl FormatLevel {
     pub const LEVEL_3: Self = Self(3);
     /// The first level with rolling upgrades.
     pub const LEVEL_4: Self = Self(4);
+    /// It adds direct batches, short puts and the figures of an overload in mailboxes, and snapshots of low priority.
+    pub const LEVEL_5: Self = Self(5);
     /// The highest level that this release supports, and that of its new pools.
-    pub const LATEST: Self = Self::LEVEL_4;
+    pub const LATEST: Self = Self::LEVEL_5;
 
     /// Returns the level that an upgrade from this one reaches.
     pub const fn get_next(self) -> Self {

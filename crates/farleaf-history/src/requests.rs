@@ -58,8 +58,17 @@ impl<K: Ord + Clone + Debug> History<K> {
             _ => (None, request),
         };
         match (request, result) {
-            (Request::Get(_) | Request::Scan { .. } | Request::CreateSnapshot(_), Err(_)) => {}
-            (Request::CreateSnapshot(_), Ok(Response::Snapshot(handle))) => {
+            (
+                Request::Get(_)
+                | Request::Scan { .. }
+                | Request::CreateSnapshot
+                | Request::CreateLowPrioritySnapshot,
+                Err(_),
+            ) => {}
+            (
+                Request::CreateSnapshot | Request::CreateLowPrioritySnapshot,
+                Ok(Response::Snapshot(handle)),
+            ) => {
                 self.record_snapshot(interval, handle.get_id());
             }
             (Request::Count { range, .. }, Ok(Response::Count { count, is_exact: true })) => {

@@ -16,7 +16,7 @@ use std::sync::OnceLock;
 use std::task::Poll;
 
 use farleaf_fabric::control::{Answer, Call, Refusal, SnapshotPriority};
-use farleaf_fabric::{Link, ReplyData, SeededBug, SnapshotId};
+use farleaf_fabric::{FormatLevel, Link, ReplyData, SeededBug, SnapshotId};
 use farleaf_membership::Configuration;
 use futures::future::join_all;
 
@@ -140,10 +140,12 @@ impl Session {
             let starts =
                 primaries.map(|it| geometry.locate_image(it.primary.extent, NodeId(0)).offset);
             let length = u64::from(geometry.get_shard_nodes()) * NODE_BYTES as u64;
-            Call::StartSnapshot {
-                snapshot,
-                priority,
-                ranges: starts.map(|start| start..start + length).collect(),
+            let ranges = starts.map(|start| start..start + length).collect();
+            if priority == SnapshotPriority::Low && self.get_format_level() >= FormatLevel::LEVEL_5
+            {
+                Call::StartLowPrioritySnapshot { snapshot, ranges }
+            } else {
+                Call::StartSnapshot { snapshot, ranges }
             }
         };
         let create_confirmation = |_| Call::ConfirmSnapshot { snapshot };

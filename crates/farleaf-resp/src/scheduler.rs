@@ -269,7 +269,9 @@ impl Scheduler {
                 self.add_range(PendingRange::for_batch(sequence, batch));
                 OperationKind::Batch
             }
-            Request::CreateSnapshot(_) | Request::AtSnapshot(..) => {
+            Request::CreateSnapshot
+            | Request::CreateLowPrioritySnapshot
+            | Request::AtSnapshot(..) => {
                 self.add_range(PendingRange::for_snapshot(sequence, &request));
                 OperationKind::Scan
             }

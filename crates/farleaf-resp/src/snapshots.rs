@@ -3,7 +3,7 @@
 //! Each read names its snapshot. If the connection had a mode instead, a client that reconnects by itself would read
 //! the current entries without noticing.
 
-use farleaf::{Bytes, Request, SnapshotHandle, SnapshotPriority};
+use farleaf::{Bytes, Request, SnapshotHandle};
 
 use crate::commands::{Quoted, Refusal};
 use crate::parser::Arguments;
@@ -34,7 +34,7 @@ impl Snapshots {
                 .ok_or_else(|| Refusal::UnknownSnapshot(Quoted::new(arguments.get(2))))
         };
         let read = match (arguments.get(1).to_ascii_uppercase().as_slice(), arguments.len()) {
-            (b"CREATE", 2) => return Ok(Some(Request::CreateSnapshot(SnapshotPriority::Low))),
+            (b"CREATE", 2) => return Ok(Some(Request::CreateLowPrioritySnapshot)),
             (b"RELEASE", 3) => {
                 self.0.swap_remove(find_index()?);
                 return Ok(None);

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use farleaf_tree::{
     Bytes, Condition, Entries, Error, KeyRange, MAX_VALUE_BYTES, Request, Response, SnapshotHandle,
-    SnapshotPriority, Write,
+    Write,
 };
 
 use crate::cluster::Cluster;
@@ -32,7 +32,7 @@ pub fn create_delete(key: &[u8]) -> Request {
 impl Cluster {
     /// Creates a snapshot on `worker`, which must succeed.
     pub fn create_snapshot(&mut self, worker: HostId) -> SnapshotHandle {
-        match self.execute(worker, Request::CreateSnapshot(SnapshotPriority::Normal)) {
+        match self.execute(worker, Request::CreateSnapshot) {
             Ok(Response::Snapshot(handle)) => handle,
             other => panic!("no snapshot was created: {other:?}"),
         }

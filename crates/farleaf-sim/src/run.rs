@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{FormatLevel, SeededBug, Timestamp};
 use farleaf_membership::{LossEffect, Status, upgrade_pool};
-use farleaf_tree::{Cause, Error, Request, Response, SnapshotEnd, SnapshotPriority};
+use farleaf_tree::{Cause, Error, Request, Response, SnapshotEnd};
 use fastrand::Rng;
 
 use crate::cluster::{Cluster, OutcomeCounts};
@@ -382,7 +382,7 @@ impl Run {
         self.load.workload.snapshots.clear();
         if self.load.workload.atomic_shape.snapshot_percent > 0
             && let Ok(Response::Snapshot(handle)) =
-                self.cluster.execute(workers[0], Request::CreateSnapshot(SnapshotPriority::Normal))
+                self.cluster.execute(workers[0], Request::CreateSnapshot)
         {
             self.load.workload.add_snapshot(handle);
         }

@@ -20,6 +20,7 @@ use std::rc::Rc;
 use std::task;
 use std::time::Duration;
 
+use farleaf_fabric::control::SnapshotPriority;
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Inbox, Outbox, Session};
 use smallvec::SmallVec;
@@ -280,7 +281,12 @@ impl Layers {
                 drop(request);
                 self.range_deleter.start_range_delete(id, span);
             }
-            Request::CreateSnapshot(priority) => self.snapshot_owner.start_creation(id, *priority),
+            Request::CreateSnapshot => {
+                self.snapshot_owner.start_creation(id, SnapshotPriority::Normal)
+            }
+            Request::CreateLowPrioritySnapshot => {
+                self.snapshot_owner.start_creation(id, SnapshotPriority::Low)
+            }
             Request::AtSnapshot(handle, read) => self.snapshot_reader.start_read(id, handle, read),
             Request::Load(_) => {
                 self.spawner

@@ -66,7 +66,10 @@ impl LostRanges {
                 batch.get_operations().iter().any(|it| self.contains_key(it.get_key()))
             }
             Request::AtSnapshot(_, read) => self.refuses_request(read),
-            Request::Scan { .. } | Request::ListKeys { .. } | Request::CreateSnapshot(_) => false,
+            Request::Scan { .. }
+            | Request::ListKeys { .. }
+            | Request::CreateSnapshot
+            | Request::CreateLowPrioritySnapshot => false,
             Request::Count { range, .. } | Request::DeleteRange(range) => {
                 range.to_span().is_some_and(|span| !self.find_overlapping(&span).is_empty())
             }

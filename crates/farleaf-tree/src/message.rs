@@ -67,6 +67,13 @@ pub(crate) struct WorkerStatus {
     pub(crate) work_percent: u8,
 }
 
+impl WorkerStatus {
+    /// Returns the status without the figures of an overload, which need format level 5.
+    pub(crate) fn reduce_to_level_4(self) -> Self {
+        Self { excess_latency: Duration::ZERO, round_trip: Duration::ZERO, work_percent: 0, ..self }
+    }
+}
+
 /// A message to a holder.
 pub(crate) enum RequestMessage<'a> {
     Operation(Action<'a>),
@@ -156,7 +163,10 @@ impl<'a> RequestMessage<'a> {
                     status.work_percent.into(),
                 ];
                 let flags = u8::from(status.has_proxy) << 3 | u8::from(status.has_backlog) << 4;
-                push_numbers(stream, STATUS | flags, &numbers);
+                match numbers[2..] {
+                    [0, 0, 0] => push_numbers(stream, STATUS | flags, &numbers[..2]),
+                    _ => push_numbers(stream, STATUS | flags | 1 << 5, &numbers),
+                }
             }
         }
     }
@@ -167,6 +177,8 @@ impl<'a> RequestMessage<'a> {
     pub(crate) fn decode(stream: &mut &'a [u8]) -> Option<Self> {
         let tag = *stream.split_off_first()?;
         let has_bit = |bit: u8| tag >> bit & 1 == 1;
+        let take_figure =
+            |stream: &mut &[u8]| if has_bit(5) { take_number(stream) } else { Some(0) };
         Some(match tag & KIND_MASK {
             RELEASE => Self::Release(Pointer::from_word(take_word(stream)?)),
             RANGE_QUERY => Self::RangeQuery(take_string(stream)?),
@@ -175,9 +187,9 @@ impl<'a> RequestMessage<'a> {
             STATUS => Self::Status(WorkerStatus {
                 served_rate: take_number(stream)? as u32,
                 peak_delay: Duration::from_millis(take_number(stream)?),
-                excess_latency: Duration::from_millis(take_number(stream)?),
-                round_trip: Duration::from_micros(take_number(stream)?),
-                work_percent: take_number(stream)? as u8,
+                excess_latency: Duration::from_millis(take_figure(stream)?),
+                round_trip: Duration::from_micros(take_figure(stream)?),
+                work_percent: take_figure(stream)? as u8,
                 has_proxy: has_bit(3),
                 has_backlog: has_bit(4),
             }),

@@ -47,8 +47,7 @@ pub use farleaf_membership::JoinError;
 pub use farleaf_tree::{
     BatchOperation, BatchOutcome, Bytes, Cause, Completion, Condition, EngineState, Entries, Error,
     KeyRange, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request,
-    Response, SnapshotEnd, SnapshotHandle, SnapshotPriority, Statistics, Write, WriteBatch,
-    parse_integer,
+    Response, SnapshotEnd, SnapshotHandle, Statistics, Write, WriteBatch, parse_integer,
 };
 pub use options::{MEMORY_VARIABLE, Options, OptionsError, TOKEN_VARIABLE};
 pub use range::IntoKeyRange;

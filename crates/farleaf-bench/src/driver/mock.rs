@@ -158,7 +158,9 @@ impl MockDriver {
                 let removed = map.extract_if((range.start, range.end), |_, _| true);
                 Response::Deleted(removed.count() as u64)
             }
-            Request::CreateSnapshot(_) | Request::AtSnapshot(..) => unreachable!(),
+            Request::CreateSnapshot
+            | Request::CreateLowPrioritySnapshot
+            | Request::AtSnapshot(..) => unreachable!(),
             Request::Batch(batch) => {
                 let writes = batch.get_operations().iter().filter_map(|it| it.get_write().cloned());
                 let results = writes.map(|write| apply_write(map, write, bug).map(Ok));

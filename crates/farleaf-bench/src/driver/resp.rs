@@ -150,7 +150,9 @@ impl Dialect for FarleafDialect {
                 let (min, max) = (encode_bound(&range.start, b"-"), encode_bound(&range.end, b"+"));
                 trims.push_command(&[&[b"DELRANGE"], &min, &max], (tag, Reply::Count));
             }
-            Request::CreateSnapshot(_) | Request::AtSnapshot(..) => {
+            Request::CreateSnapshot
+            | Request::CreateLowPrioritySnapshot
+            | Request::AtSnapshot(..) => {
                 unreachable!("workloads with snapshots refuse this driver")
             }
             Request::Count { range, exact_limit } => {

@@ -5,8 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use farleaf::{
-    Bytes, Error, KeyRange, Request, Response, SnapshotEnd, SnapshotHandle, SnapshotPriority,
-    parse_integer,
+    Bytes, Error, KeyRange, Request, Response, SnapshotEnd, SnapshotHandle, parse_integer,
 };
 use farleaf_history::Interval;
 
@@ -27,7 +26,7 @@ impl Auditor<'_> {
     pub(crate) fn audit_snapshots(&self, is_load_stopped: &AtomicBool, bug: Option<SeededBug>) {
         loop {
             let start = self.clock.get_time();
-            let result = self.client.execute(Request::CreateSnapshot(SnapshotPriority::Normal));
+            let result = self.client.execute(Request::CreateSnapshot);
             let end = self.clock.get_time();
             // The audit of a generation deletes its accounts one by one. That of the current one has not begun.
             if is_load_stopped.load(Ordering::Acquire) {

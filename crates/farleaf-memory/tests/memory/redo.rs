@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::control::{Answer, Call, LogPosition, Refusal, SnapshotPriority};
+use farleaf_fabric::control::{Answer, Call, LogPosition, Refusal};
 use farleaf_fabric::wire::{
     LogTrailer, MAX_LOG_POSITIONS, ReplyHeader, RequestHeader, SAVED_SCRATCH_BYTES, Verb,
     encode_log_positions, encode_notice,
@@ -146,8 +146,8 @@ fn the_confirmation_of_a_snapshot_depends_on_the_whole_log_and_its_start_and_rea
     let [mut writer, mut reader] = [1, 2].map(|id| open_connection(&memory, id));
     run_logged(&mut writer, &[create_write(locate_data(0))]);
     let mut creator = connect(&memory);
-    let (priority, ranges) = (SnapshotPriority::Normal, Vec::from([0..4096; 1]));
-    creator.run_call(Call::StartSnapshot { snapshot, priority, ranges });
+    let ranges = Vec::from([0..4096; 1]);
+    creator.run_call(Call::StartSnapshot { snapshot, ranges });
     assert!(!creator.is_awaiting_sync());
     creator.run_call(Call::ConfirmSnapshot { snapshot });
     assert!(creator.is_awaiting_sync());

@@ -5,9 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::control::{
-    Answer, Call, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT, SnapshotPriority,
-};
+use farleaf_fabric::control::{Answer, Call, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT};
 use farleaf_fabric::wire::{PACKET_BYTES, Verb};
 use farleaf_fabric::{Epoch, SnapshotId, Timestamp};
 use farleaf_memory::{Connection, Execution, Memory, MemoryOptions, Request, Step};
@@ -21,11 +19,7 @@ const SECOND: SnapshotId = SnapshotId(2);
 const RANGE_BYTES: usize = CAPACITY_BYTES as usize / 2;
 
 fn create_start(snapshot: SnapshotId) -> Call {
-    Call::StartSnapshot {
-        snapshot,
-        priority: SnapshotPriority::Normal,
-        ranges: Vec::from([0..RANGE_BYTES as u64; 1]),
-    }
+    Call::StartSnapshot { snapshot, ranges: Vec::from([0..RANGE_BYTES as u64; 1]) }
 }
 
 fn create_snapshot(client: &mut Connection, snapshot: SnapshotId) {
@@ -182,8 +176,8 @@ fn a_snapshot_of_low_priority_ends_before_a_larger_one() {
     let (memory, mut client) = create_filled_memory();
     create_snapshot(&mut client, FIRST);
     client.write_bytes(locate_data(0), &[2; 768 << 10]);
-    let (priority, ranges) = (SnapshotPriority::Low, Vec::from([0..RANGE_BYTES as u64; 1]));
-    client.run_call(Call::StartSnapshot { snapshot: SECOND, priority, ranges });
+    let ranges = Vec::from([0..RANGE_BYTES as u64; 1]);
+    client.run_call(Call::StartLowPrioritySnapshot { snapshot: SECOND, ranges });
     client.write_bytes(locate_data(0), &[3; 512 << 10]);
     let refusal = Answer::Refused(Refusal::SnapshotOutOfMemory);
     assert_eq!(client.run_call(Call::RenewSnapshot { snapshot: SECOND }), refusal);
@@ -247,7 +241,7 @@ fn the_number_of_snapshots_is_limited_and_their_ranges_may_be_invalid() {
     let (_memory, mut client) = create_filled_memory();
     for snapshot in (0..MAX_SNAPSHOTS as u64).map(SnapshotId) {
         let ranges = [(8, u64::MAX), (u64::MAX, 3), (0, 0)].map(|(start, end)| start..end).into();
-        let start = Call::StartSnapshot { snapshot, priority: SnapshotPriority::Normal, ranges };
+        let start = Call::StartSnapshot { snapshot, ranges };
         assert_eq!(client.run_call(start), Answer::Done);
     }
     client.write_bytes(locate_data(CAPACITY_BYTES - 8), &[2; 8]);

@@ -1,6 +1,6 @@
 //! Random snapshots, and reads of them.
 
-use farleaf_tree::{Request, SnapshotHandle, SnapshotPriority};
+use farleaf_tree::{Request, SnapshotHandle};
 
 use super::atomic::create_account_scan;
 use super::{Workload, choose};
@@ -20,7 +20,7 @@ impl Workload {
         let percent = self.atomic_shape.snapshot_percent;
         (percent > 0 && self.random.u8(..100) < percent).then_some(())?;
         if self.random.u8(..8) == 0 {
-            return Some(Request::CreateSnapshot(SnapshotPriority::Normal));
+            return Some(Request::CreateSnapshot);
         }
         let handle = self.random.choice(&self.snapshots)?.clone();
         let partition = self.random.u8(..self.shape.partition_count);

@@ -9,7 +9,7 @@ use farleaf_sim::{
     BenchmarkOptions, Cluster, ClusterOptions, Crash, DiskOptions, HostId, Load, NetworkProfile,
     ServerId, run_benchmark,
 };
-use farleaf_tree::{Cause, Entries, Error, Request, Response, SnapshotEnd, SnapshotPriority};
+use farleaf_tree::{Cause, Entries, Error, Request, Response, SnapshotEnd};
 
 use crate::support::*;
 
@@ -120,7 +120,7 @@ fn a_restart_or_an_eviction_ends_a_snapshot_and_the_degraded_pool_takes_a_new_on
 #[test]
 fn a_creator_that_dies_delays_the_writes_by_at_most_200_ms() {
     let (mut cluster, [owner, other], _) = create_pool(|_| {});
-    cluster.submit(owner, Request::CreateSnapshot(SnapshotPriority::Normal));
+    cluster.submit(owner, Request::CreateSnapshot);
     cluster.wait_until(|cluster| count_snapshots(cluster) == 3);
     cluster.kill_host(owner, Crash::Machine);
     let start = cluster.network.get_time();
@@ -137,7 +137,7 @@ fn a_worker_with_writes_in_flight_creates_each_snapshot_in_one_attempt() {
     load.budget = usize::MAX;
     for _ in 0..5 {
         load.run_for(&mut cluster, Duration::from_millis(5));
-        let tag = cluster.submit(owner, Request::CreateSnapshot(SnapshotPriority::Normal));
+        let tag = cluster.submit(owner, Request::CreateSnapshot);
         let timeout = 30 * cluster.network.options.round_trip;
         assert!(load.run_until(&mut cluster, timeout, |cluster| !cluster.is_pending(tag)));
     }
@@ -150,7 +150,7 @@ fn a_snapshot_waits_until_the_writes_that_it_has_are_durable() {
     cluster.get_servers().into_iter().for_each(|it| cluster.network.set_disk_stalled(it, true));
     cluster.submit(other, create_put(&create_key(5), b"new"));
     cluster.run_for(Duration::from_millis(10));
-    let tag = cluster.submit(owner, Request::CreateSnapshot(SnapshotPriority::Normal));
+    let tag = cluster.submit(owner, Request::CreateSnapshot);
     cluster.run_for(Duration::from_millis(100));
     assert!(cluster.is_pending(tag));
     cluster.get_servers().into_iter().for_each(|it| cluster.network.set_disk_stalled(it, false));
@@ -162,7 +162,7 @@ fn a_snapshot_refuses_writes_and_the_number_of_snapshots_is_limited() {
     let (mut cluster, [owner, other], _) = create_pool(|_| {});
     let mut snapshots = Vec::from_iter((0..MAX_SNAPSHOTS).map(|_| cluster.create_snapshot(owner)));
     assert_eq!(
-        cluster.execute(other, Request::CreateSnapshot(SnapshotPriority::Normal)),
+        cluster.execute(other, Request::CreateSnapshot),
         Err(Error::NotApplied(Cause::TooManySnapshots))
     );
     let write = Request::AtSnapshot(snapshots.pop().unwrap(), Box::new(create_put(b"key", b"")));

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use farleaf_fabric::{Notify, Semaphore};
+use farleaf_fabric::{FormatLevel, Notify, Semaphore};
 
 use super::cleanup::StoppedAttempt;
 use super::direct::{DirectOutcome, DirectWriter};
@@ -98,7 +98,11 @@ impl BatchOwner {
                     && !self.is_draining.get()
                     && let Some(group) = self.take_group(has_backlog)
                 {
-                    let declined = direct_writer.start_attempt(group, self.create_id(true));
+                    // A worker of level 4 would abort a direct intent without the lock of its anchor.
+                    let declined = match self.session.get_format_level() >= FormatLevel::LEVEL_5 {
+                        true => direct_writer.start_attempt(group, self.create_id(true)),
+                        false => Some(group),
+                    };
                     declined
                         .into_iter()
                         .for_each(|it| self.continue_group(it, DirectOutcome::Declined));

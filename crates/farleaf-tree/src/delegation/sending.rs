@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::LeaseId;
+use farleaf_fabric::{FormatLevel, LeaseId};
 
 use super::hints::Destination;
 use super::peer::{Delegated, Peer};
@@ -65,7 +65,10 @@ impl Delegator {
         let mut send_action = |action: Action<'_>| {
             self.outbox.send_request(holder, peer.estimate_answer_length(), |stream| {
                 peer.encode_updates(stream, self.get_status(peer));
-                peer.previous_put.encode_action(action, stream, is_redirected);
+                match self.session.get_format_level() >= FormatLevel::LEVEL_5 {
+                    true => peer.previous_put.encode_action(action, stream, is_redirected),
+                    false => action.encode(stream, is_redirected),
+                }
             })
         };
         let offsets = match &operation {
@@ -87,7 +90,12 @@ impl Delegator {
     #[inline]
     fn get_status(&self, peer: &Peer) -> WorkerStatus {
         let has_backlog = peer.has_withheld_writes || self.admission.has_backlog();
-        WorkerStatus { has_backlog, excess_latency: peer.excess_latency, ..self.status.get() }
+        let status =
+            WorkerStatus { has_backlog, excess_latency: peer.excess_latency, ..self.status.get() };
+        match self.session.get_format_level() >= FormatLevel::LEVEL_5 {
+            true => status,
+            false => status.reduce_to_level_4(),
+        }
     }
 
     /// Sends `holder` the latest echo and the status of this worker, without an operation.

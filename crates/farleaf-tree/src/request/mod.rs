@@ -8,7 +8,6 @@ mod write;
 
 use std::ops::Bound;
 
-pub use farleaf_fabric::control::SnapshotPriority;
 pub use farleaf_pool::SnapshotEnd;
 
 pub(crate) use self::batch::find_idempotency_key;
@@ -131,7 +130,10 @@ pub enum Request {
     /// existing values. The response is [`Response::Loaded`]. About 1 MiB per request is efficient.
     Load(Entries),
     /// Preserves the state of the index at one moment during the request. The response is [`Response::Snapshot`].
-    CreateSnapshot(SnapshotPriority),
+    CreateSnapshot,
+    /// The same for the clients of a service, which must not keep a dump from running. From format level 5 on, such a
+    /// snapshot leaves room for others, and ends first when their memory is exhausted.
+    CreateLowPrioritySnapshot,
     /// Runs a [`Request::Get`] or a [`Request::Scan`] on that state. The timeout of a scan applies to each of its reads.
     AtSnapshot(SnapshotHandle, Box<Request>),
 }
@@ -146,7 +148,8 @@ impl Request {
                 | Self::Scan { .. }
                 | Self::Count { .. }
                 | Self::ListKeys { .. }
-                | Self::CreateSnapshot(_)
+                | Self::CreateSnapshot
+                | Self::CreateLowPrioritySnapshot
                 | Self::AtSnapshot(..)
         ) || matches!(self, Self::Batch(batch) if batch.is_read_only())
     }
@@ -181,7 +184,7 @@ impl Request {
             | Self::Count { range, .. }
             | Self::ListKeys { range, .. }
             | Self::DeleteRange(range) => range.validate(),
-            Self::CreateSnapshot(_) => Ok(()),
+            Self::CreateSnapshot | Self::CreateLowPrioritySnapshot => Ok(()),
             Self::AtSnapshot(_, read) => match **read {
                 Self::Get(_) | Self::Scan { .. } => read.validate(),
                 _ => Err(Error::InvalidRequest("a snapshot can only be read")),

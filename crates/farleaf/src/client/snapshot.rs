@@ -1,6 +1,6 @@
 //! Reads of the index as it was at one moment.
 
-use farleaf_tree::{Bytes, Error, Request, Response, SnapshotHandle, SnapshotPriority};
+use farleaf_tree::{Bytes, Error, Request, Response, SnapshotHandle};
 
 use super::{Client, Scan, copy_bytes, unwrap_value};
 use crate::{IntoKeyRange, keys};
@@ -31,7 +31,7 @@ impl Client {
     /// Returns a snapshot of one moment during this call. It has every write that was acknowledged before the call,
     /// and all or nothing of each batch. All writes to the pool wait for about one round trip.
     pub async fn create_snapshot(&self) -> Result<Snapshot, Error> {
-        match self.execute(Request::CreateSnapshot(SnapshotPriority::Normal)).await? {
+        match self.execute(Request::CreateSnapshot).await? {
             Response::Snapshot(handle) => Ok(Snapshot { handle, client: self.clone() }),
             _ => unreachable!("the response to Request::CreateSnapshot is Response::Snapshot"),
         }
