@@ -1,8 +1,11 @@
 //! Random seeds: they pass, they repeat, they reach every branch, and they catch seeded bugs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::catch_unwind;
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::Duration;
+use std::{mem, thread};
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::{Campaign, Plan, Summary, run_seed};
@@ -49,12 +52,15 @@ fn list_events() -> BTreeSet<String> {
         | &list_literals(&sources, "fn get_event_name", '}')
 }
 
+fn get_thread_count() -> usize {
+    thread::available_parallelism().unwrap().get().min(MAX_THREAD_COUNT)
+}
+
 fn run_seeds(
     seeds: impl Iterator<Item = u64> + Clone + Send + Sync,
     seeded_bug: Option<SeededBug>,
 ) -> Summary {
-    let thread_count = std::thread::available_parallelism().unwrap().get().min(MAX_THREAD_COUNT);
-    Campaign { seeds, thread_count, max_failures: 1, seeded_bug }.run()
+    Campaign { seeds, thread_count: get_thread_count(), max_failures: 1, seeded_bug }.run()
 }
 
 #[test]
@@ -98,10 +104,24 @@ fn seeds_catch_every_seeded_bug() {
     let list_bugs = |directories| list_literals(&read_sources(directories), "SeededBug(", ')');
     let names = &list_bugs(PRODUCTION_DIRECTORIES) - &list_bugs(&["tests"]);
     assert!(names.len() > 5, "{names:?}");
-    for name in names {
-        let bug = SeededBug(name.leak());
-        assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
-    }
+    // The threads take turns among the uncaught bugs, so none waits for the last seeds of a caught one.
+    let next_seeds = Mutex::new(BTreeMap::from_iter(names.into_iter().map(|it| (&*it.leak(), 0))));
+    let take_seed = || {
+        let mut next_seeds = next_seeds.lock().unwrap();
+        let (&name, next_seed) = next_seeds.iter_mut().min_by_key(|(_, seed)| **seed)?;
+        (*next_seed < MAX_SEEDS).then(|| (name, mem::replace(next_seed, *next_seed + 1)))
+    };
+    let search_bugs = || {
+        while let Some((name, seed)) = take_seed() {
+            if catch_unwind(|| run_seed(seed, Some(SeededBug(name)))).is_err() {
+                println!("seed {seed} catches {name}");
+                next_seeds.lock().unwrap().remove(name);
+            }
+        }
+    };
+    thread::scope(|scope| (0..get_thread_count()).for_each(|_| _ = scope.spawn(search_bugs)));
+    let uncaught = Vec::from_iter(next_seeds.into_inner().unwrap().into_keys());
+    assert!(uncaught.is_empty(), "no seed catches {uncaught:?}");
 }
 
 /// Requires that one of the seeds whose plan `is_relevant` catches `bug`. Only seeds with few workers and long round
