@@ -15,6 +15,7 @@ mod pool;
 mod secrets;
 mod signals;
 mod standard_streams;
+mod verdict;
 
 use std::io;
 use std::process::ExitCode;

@@ -11,7 +11,7 @@ use farleaf_layout::ChecksumKey;
 use farleaf_layout::Geometry;
 use serde::{Deserialize, Serialize};
 
-pub use self::restore_state::{RestorePhase, RestoreState};
+pub use self::restore_state::{Repair, RestorePhase, RestoreState};
 
 /// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
 pub(super) const MIN_MEMBERS: usize = 3;

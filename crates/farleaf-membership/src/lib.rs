@@ -60,7 +60,7 @@ pub use admin::{
 pub use avoidance::Avoidance;
 pub use commit_log::CommitLog;
 pub use configuration::{
-    Configuration, LossRecord, Member, Replica, RestorePhase, RestoreState, Shard,
+    Configuration, LossRecord, Member, Repair, Replica, RestorePhase, RestoreState, Shard,
 };
 pub use copy::Mirror;
 pub use error::{AdminError, ChangeError, FormatError, JoinError, SessionEnd};

@@ -41,9 +41,7 @@ pub enum RecoveryError {
     Refused(#[from] RecoveryRisk),
     #[error("another `farleaf recover` has taken over the pool")]
     Superseded,
-    #[error(
-        "the pool has no free node for the rebuilt tree and the list of lost ranges; `farleaf recover --force --accept-loss` needs none for that list"
-    )]
+    #[error("the pool has no free node for the rebuilt tree")]
     PoolFull,
     #[error("the pool is corrupt: the key ranges of linked nodes {first} and {second} overlap")]
     OverlappingNodes { first: u32, second: u32 },
@@ -92,8 +90,8 @@ pub struct Survivors {
 }
 
 impl Recovery {
-    /// Creates a recovery of the pool that `addresses` lead to. It changes nothing while there is a
-    /// [`RecoveryRisk`] that [`Recovery::accepts_risk`] rejects.
+    /// Creates a recovery of the pool that `addresses` lead to. It changes nothing while
+    /// [`Recovery::find_refusal`] finds a risk.
     pub fn new(
         fabric: &Rc<Fabric>,
         addresses: &[String],
@@ -106,13 +104,25 @@ impl Recovery {
         Self { joiner, owner, addresses, is_forced, accepts_loss, configuration }
     }
 
+    /// Returns the risk that stops this recovery in the pool that `survivors` have.
+    pub fn find_refusal(&self, survivors: &Survivors) -> Option<RecoveryRisk> {
+        let Damage { risk, lost_shard_count, .. } = survivors.get_damage();
+        let configuration = survivors.get_configuration();
+        risk.filter(|risk| !self.accepts_risk(risk)).or_else(|| {
+            RecoveryRisk::find_acceptance_risk(configuration, lost_shard_count)
+                .filter(|_| self.accepts_lost_ranges())
+        })
+    }
+
+    /// Returns whether this recovery makes the listed ranges usable. A forced one never does, since the operator
+    /// may repeat it after an interruption, without having seen its list.
+    pub fn accepts_lost_ranges(&self) -> bool {
+        self.accepts_loss && !self.is_forced
+    }
+
     /// Returns whether the operator has overridden `risk`.
-    pub fn accepts_risk(&self, risk: &RecoveryRisk) -> bool {
-        // With a loss record, the operator accepts its ranges, and may not know of a new failure.
-        let has_record =
-            self.configuration.borrow().as_ref().is_some_and(|it| it.loss_record.is_some());
-        (self.is_forced || self.accepts_loss && !has_record)
-            && (self.accepts_loss || !risk.may_serve_old_data())
+    fn accepts_risk(&self, risk: &RecoveryRisk) -> bool {
+        self.is_forced && (self.accepts_loss || !risk.may_serve_old_data())
     }
 
     /// Runs `work` under a new lease, while the pool may be in use. `work` must not write.
@@ -162,17 +172,24 @@ impl Recovery {
     /// The new epoch does not fence a session that reaches only missing members, and two of those that
     /// share a shard confirm its reads. If they may be running, this waits until such a session has ended.
     pub async fn acquire_pool(&self) -> Result<(), RecoveryError> {
-        let may_have_stale_session = Cell::new(false);
+        let (may_have_stale_session, may_have_old_data) = (Cell::new(false), Cell::new(false));
         let plan_change = async |survivors: &Survivors| {
-            if self.is_owner(&survivors.lease.configuration) {
+            let (lease, risk) = (&survivors.lease, survivors.get_damage().risk);
+            // Old data is a loss too, and only a salvage advances the epoch that protects the earlier dumps.
+            // A second change in one recovery requires that salvage.
+            if self.is_owner(&lease.configuration)
+                && (lease.configuration.needs_salvage() || !may_have_old_data.get())
+            {
                 return Ok(None);
             }
-            let (lease, risk) = (&survivors.lease, survivors.get_damage().risk);
             // The previous owner may have been interrupted during its wait.
             if risk.is_some() || lease.configuration.is_recovering() {
                 may_have_stale_session.set(true);
             }
-            risk.map_or(Ok(()), |risk| self.verify_acceptance(risk))?;
+            self.find_refusal(survivors).map_or(Ok(()), Err)?;
+            if risk.is_some_and(|risk| risk.may_serve_old_data()) {
+                may_have_old_data.set(true);
+            }
             let reinstatement = lease.prepare_reinstatement(&self.joiner).await?;
             if reinstatement.is_some() {
                 return Ok(reinstatement);

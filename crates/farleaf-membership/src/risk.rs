@@ -34,6 +34,10 @@ pub enum RecoveryRisk {
          proves that no earlier recovery has given them up, in which case their data is stale"
     )]
     UnverifiedMembers { address: String },
+    #[error("the pool may have lost key ranges that no finished recovery has listed")]
+    UnlistedLoss,
+    #[error("a restore has begun to fill the lost ranges, and has not finished")]
+    UnfinishedRepair,
 }
 
 impl RecoveryRisk {
@@ -43,6 +47,18 @@ impl RecoveryRisk {
             self,
             Self::SingleSurvivor { .. } | Self::NewerServer { .. } | Self::UnverifiedImages { .. }
         )
+    }
+
+    /// Returns why the list of lost ranges in `configuration` must not be accepted.
+    pub(super) fn find_acceptance_risk(
+        configuration: &Configuration,
+        lost_shard_count: u64,
+    ) -> Option<Self> {
+        if lost_shard_count > 0 || configuration.recovery.is_some() {
+            return Some(Self::UnlistedLoss);
+        }
+        let is_repairing = configuration.restore.get_repair().owner.is_some();
+        (is_repairing && configuration.loss_record.is_some()).then_some(Self::UnfinishedRepair)
     }
 
     /// Returns the risk that the members without `errors`, which have all restarted, have old data.

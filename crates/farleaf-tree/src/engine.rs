@@ -566,10 +566,10 @@ fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
         loop {
             let lease = farleaf_pool::join_pool(&joiner).await;
             if let Ok(lost_ranges) = worker.loss_record.load_ranges(&lease).await {
-                let (access, phase) = (worker.options.restore, lease.configuration.restore.phase);
+                let access = worker.options.restore;
                 let lost_ranges = lost_ranges.filter(|_| !access.enters_lost_ranges);
                 let (awaits_restore, level) =
-                    (phase.get_owner() != access.owner, lease.configuration.level);
+                    (!access.is_permitted(&lease.configuration), lease.configuration.level);
                 worker.pending.set_refusals(lost_ranges, awaits_restore, level);
                 return lease;
             }

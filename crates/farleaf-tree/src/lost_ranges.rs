@@ -3,7 +3,9 @@
 //!
 //! Their *record* is a tree of overflow nodes, whose root, the *head*, the configuration names. The key of
 //! each node holds the pointers to its children, or one zero word. The chunks, in breadth-first order,
-//! hold each fence after its length in 2 bytes.
+//! hold the encoding of a [`LossList`].
+
+mod list;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -15,14 +17,29 @@ use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use futures::future::try_join_all;
 
+pub(crate) use self::list::LossList;
 use crate::format::overflow;
-use crate::key::Probe;
-use crate::request::{Bytes, Error, Request, Response, Span};
+use crate::key::{Probe, copy_bytes, join_key};
+use crate::request::{Bytes, Error, MAX_KEY_BYTES, Request, Response, Span};
 
 /// The number of children of an inner node of a record.
 const FAN_OUT: usize = 2;
 /// A batch of reads shrinks if it takes this much longer than one read, since heartbeats queue behind it.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(20);
+
+/// Returns the range that has only `key`.
+pub(crate) fn create_key_span(key: &[u8]) -> Span {
+    Span { low: copy_bytes(key), high: join_key(key, &[0]) }
+}
+
+/// Raises a `high` fence that is too long for a request to the next valid key.
+fn shorten_high_fence(high: &mut Bytes) {
+    if high.len() > MAX_KEY_BYTES {
+        let last_index = high[..MAX_KEY_BYTES].iter().rposition(|&byte| byte < u8::MAX);
+        high.truncate(last_index.map_or(0, |index| index + 1));
+        last_index.inspect(|&index| high[index] += 1);
+    }
+}
 
 /// Disjoint ranges in ascending order.
 #[derive(Clone, Default)]
@@ -31,6 +48,7 @@ pub(crate) struct LostRanges(Vec<Span>);
 impl LostRanges {
     /// Returns the union of `spans`.
     pub(crate) fn from_spans(mut spans: Vec<Span>) -> Self {
+        spans.iter_mut().for_each(|span| shorten_high_fence(&mut span.high));
         spans.sort_unstable_by(|a, b| a.low.cmp(&b.low));
         spans.dedup_by(|next, previous| {
             let is_adjacent = previous.high.is_empty() || next.low <= previous.high;
@@ -40,6 +58,25 @@ impl LostRanges {
             is_adjacent
         });
         Self(spans)
+    }
+
+    pub(crate) fn unite(&self, other: &Self) -> Self {
+        Self::from_spans([&self.0[..], &other.0].concat())
+    }
+
+    /// Returns the parts of these ranges that are outside `other`.
+    pub(crate) fn subtract(&self, other: &Self) -> Self {
+        let mut parts = Vec::new();
+        for span in &self.0 {
+            let mut rest = Some(span.clone());
+            for Span { low, high } in other.find_overlapping(span) {
+                let Some(span) = rest else { break };
+                parts.extend(span.split_at(low.clone()).map(|(below, _)| below));
+                rest = span.split_at(high.clone()).map(|(_, above)| above);
+            }
+            parts.extend(rest);
+        }
+        Self(parts)
     }
 
     pub(crate) fn get_spans(&self) -> &[Span] {
@@ -101,36 +138,21 @@ impl LostRanges {
             *result = Err(Error::DataLost);
         }
     }
+}
 
-    /// Returns the chunk of each node of the record.
-    pub(crate) fn encode_chunks(&self) -> Vec<Vec<u8>> {
-        let fences = self.0.iter().flat_map(|span| [&span.low, &span.high]);
-        let encode = |fence: &Bytes| [&(fence.len() as u16).to_le_bytes()[..], fence].concat();
-        let bytes: Vec<u8> = fences.flat_map(encode).collect();
-        bytes.chunks(overflow::get_chunk_capacity(&[0; 8 * FAN_OUT])).map(<[u8]>::to_vec).collect()
-    }
-
-    fn decode(mut bytes: &[u8]) -> Self {
-        let mut take_fence = || {
-            let (length, rest) = bytes.split_first_chunk()?;
-            let fence;
-            (fence, bytes) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
-            Some(Bytes::from_slice(fence))
-        };
-        Self(
-            std::iter::from_fn(|| Some(Span { low: take_fence()?, high: take_fence()? })).collect(),
-        )
-    }
+/// Returns the number of bytes of the list that one node of a record holds.
+pub(crate) fn get_record_chunk_bytes() -> usize {
+    overflow::get_chunk_capacity(&[0; 8 * FAN_OUT])
 }
 
 /// Returns the image of the node at each of `pointers`, which holds the chunk with the same index.
 pub(crate) fn encode_record_nodes(
     checksum_key: &ChecksumKey,
     pointers: &[Pointer],
-    chunks: &[Vec<u8>],
+    chunks: &[&[u8]],
 ) -> Vec<(Pointer, Vec<u8>)> {
     let mut children = pointers.iter().skip(1).map(|child| child.to_word().to_le_bytes());
-    let encode_node = |(&pointer, chunk): (&Pointer, &Vec<u8>)| {
+    let encode_node = |(&pointer, chunk): (&Pointer, &&[u8])| {
         let mut key: Vec<u8> = children.by_ref().take(FAN_OUT).flatten().collect();
         key.resize(key.len().max(8), 0);
         (pointer, overflow::encode_node(checksum_key, pointer, &key, chunk))
@@ -147,12 +169,19 @@ pub(crate) struct StoredRecord {
 }
 
 impl StoredRecord {
-    /// Returns the recorded ranges. If a node of the record is lost too, any key may be.
+    /// Returns the encoding of the list, unless a node of the record is lost too.
+    pub(crate) fn join_chunks(&self) -> Option<Vec<u8>> {
+        (!self.has_lost_node).then(|| self.chunks.concat())
+    }
+
+    /// Returns the recorded list. If the record is lost and `read_copy` has no copy of its encoding, any key may be.
+    pub(crate) fn decode_list(&self, read_copy: impl FnOnce() -> Option<Vec<u8>>) -> LossList {
+        let bytes = self.join_chunks().or_else(read_copy);
+        bytes.map_or_else(LossList::create_total, |bytes| LossList::decode(&bytes))
+    }
+
     pub(crate) fn decode_ranges(&self) -> LostRanges {
-        match self.has_lost_node {
-            true => LostRanges(vec![Span { low: Bytes::new(), high: Bytes::new() }]),
-            false => LostRanges::decode(&self.chunks.concat()),
-        }
+        self.decode_list(|| None).merge_classes()
     }
 }
 

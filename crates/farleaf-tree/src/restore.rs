@@ -1,9 +1,12 @@
 //! What a dump or a restore needs from the tree.
 
+use std::num::NonZeroU32;
 use std::rc::Rc;
 
 use farleaf_fabric::Fabric;
-use farleaf_membership::{JoinError, Joiner, Lease, RestoreState, join_with_timeout};
+use farleaf_membership::{
+    Configuration, JoinError, Joiner, Lease, LossRecord, RestoreState, join_with_timeout,
+};
 
 use crate::lost_ranges::{LostRanges, read_current_record};
 use crate::request::KeyRange;
@@ -18,10 +21,25 @@ const MAX_RESTARTS: u32 = 16;
 pub struct RestoreAccess {
     /// Requests run while the [`RestorePhase`](farleaf_membership::RestorePhase) has this owner, and only then.
     pub owner: Option<u64>,
+    /// Requests run while the last [`Repair`](farleaf_membership::Repair) has this owner, and the pool has lost
+    /// nothing since that began.
+    pub repair_owner: Option<NonZeroU32>,
     /// Requests for lost ranges run, although their loss is not accepted.
     pub enters_lost_ranges: bool,
     /// Loads store only the keys that are absent.
     pub keeps_existing_values: bool,
+}
+
+impl RestoreAccess {
+    /// Returns whether the requests of the worker may run in the epoch of `configuration`.
+    pub(crate) fn is_permitted(&self, configuration: &Configuration) -> bool {
+        let repair = configuration.restore.get_repair();
+        let owns_repair = repair.owner == self.repair_owner
+            && repair.loss_epoch == configuration.salvage_epoch.0 as u32
+            && configuration.loss_record.is_some();
+        configuration.restore.phase.get_owner() == self.owner
+            && (self.repair_owner.is_none() || owns_repair)
+    }
 }
 
 /// The state of a pool that decides whether a dump or a restore is safe.
@@ -33,6 +51,12 @@ pub struct PoolHistory {
     pub loss_epoch: u64,
     /// The lost ranges whose loss is not accepted, in ascending order.
     pub lost_ranges: Vec<KeyRange>,
+    /// Those of them in which a recovery has left no entry, so that every entry comes from a restore.
+    pub emptied_ranges: Vec<KeyRange>,
+    /// Those in which only some keys may be lost. All other lost ranges have every acknowledged write.
+    pub mixed_ranges: Vec<KeyRange>,
+    /// The record of those ranges with its contents, if it is intact. [`recover_pool`](crate::recover_pool) can use a copy.
+    pub loss_record: Option<(LossRecord, Vec<u8>)>,
     /// The progress of restores.
     pub restore: RestoreState,
     /// Whether the tree has taken a write since the pool was formatted.
@@ -60,11 +84,14 @@ async fn read_and_release(lease: &Lease) -> Result<PoolHistory, JoinError> {
     let result = lease.run_with_heartbeats(reads).await;
     lease.release().await;
     let (record, is_written) = result??;
-    let configuration = &lease.configuration;
+    let (configuration, list) = (&lease.configuration, record.decode_list(|| None));
     Ok(PoolHistory {
         pool_id: configuration.pool_id,
         loss_epoch: configuration.salvage_epoch.0,
-        lost_ranges: record.decode_ranges().get_spans().iter().map(convert_span).collect(),
+        lost_ranges: KeyRangeSet(list.merge_classes()).list_ranges(),
+        emptied_ranges: KeyRangeSet(list.emptied).list_ranges(),
+        mixed_ranges: KeyRangeSet(list.mixed).list_ranges(),
+        loss_record: configuration.loss_record.zip(record.join_chunks()),
         restore: configuration.restore,
         is_written,
     })
@@ -77,6 +104,16 @@ impl KeyRangeSet {
     /// Returns the union of `ranges`, which may overlap and be in any order.
     pub fn new<'a>(ranges: impl IntoIterator<Item = &'a KeyRange>) -> Self {
         Self(LostRanges::from_spans(ranges.into_iter().filter_map(KeyRange::to_span).collect()))
+    }
+
+    /// Returns the keys that are also in `other`.
+    pub fn intersect(&self, other: &Self) -> Self {
+        Self(self.0.subtract(&self.0.subtract(&other.0)))
+    }
+
+    /// Returns disjoint ranges in ascending order.
+    pub fn list_ranges(&self) -> Vec<KeyRange> {
+        self.0.get_spans().iter().map(convert_span).collect()
     }
 
     /// Returns whether one of the ranges has `key`.

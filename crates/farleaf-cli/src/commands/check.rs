@@ -5,10 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use farleaf::admin::{self, CheckReport};
+use farleaf::admin::{self, CheckReport, Status};
+use serde::Serialize;
 
 use crate::output::OutputArguments;
 use crate::pool::PoolArguments;
+use crate::verdict::describe_unserved_keys;
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
@@ -24,11 +26,27 @@ pub(crate) struct Arguments {
     pool: PoolArguments,
 }
 
+#[derive(Serialize)]
+struct PrintedReport {
+    /// Its `ok` also requires that the pool serves every key.
+    #[serde(flatten)]
+    structure: CheckReport,
+    lost_ranges: u64,
+    is_restoring: bool,
+    shards_without_backup: u64,
+}
+
 impl Arguments {
     pub(crate) fn run(self) -> Result<ExitCode> {
         let options = self.pool.create_options_with_threads(self.threads.get())?;
-        let report = admin::check_pool_part(&options, self.share.0, self.share.1)?;
-        self.output.print_verdict(&report, describe_report(&report), report.ok)
+        let mut structure = admin::check_pool_part(&options, self.share.0, self.share.1)?;
+        let Status { lost_ranges, is_restoring, shards_without_backup, .. } =
+            admin::estimate_status(&options)?;
+        let failure = describe_unserved_keys(is_restoring, lost_ranges > 0, shards_without_backup);
+        structure.ok &= failure.is_none();
+        let text = describe_report(&structure, failure);
+        let report = PrintedReport { structure, lost_ranges, is_restoring, shards_without_backup };
+        self.output.print_verdict(&report, text, report.structure.ok)
     }
 }
 
@@ -42,7 +60,7 @@ fn parse_share(text: &str) -> Result<(u32, NonZeroU32), &'static str> {
         .ok_or("expected I/N with I below N and N at most 4096, such as 0/8")
 }
 
-fn describe_report(report: &CheckReport) -> String {
+fn describe_report(report: &CheckReport, failure: Option<String>) -> String {
     let counts = [
         ("entries", report.entries),
         ("tree levels", report.nodes_by_level.len() as u64),
@@ -60,7 +78,7 @@ fn describe_report(report: &CheckReport) -> String {
     let mut lines = counts.map(|(name, count)| format!("{name:20} {count}")).to_vec();
     lines.extend(report.problems.iter().map(ToString::to_string));
     lines.push(match report.problem_count {
-        0 => "ok".to_owned(),
+        0 => failure.unwrap_or_else(|| "ok".to_owned()),
         problem_count => format!("FAILED: {problem_count} problems"),
     });
     lines.join("\n")

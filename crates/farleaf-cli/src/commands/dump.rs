@@ -83,12 +83,15 @@ pub(crate) struct RestoreArguments {
     /// A file that `farleaf dump` wrote, or - for standard input
     #[arg(required_unless_present = "abandon")]
     file: Option<PathBuf>,
-    /// Restore only the absent keys of the lost ranges in REPORT, the saved output of `farleaf recover --json`
+    /// Restore only the lost ranges in REPORT, the saved output of `farleaf recover --json`
     #[arg(long, value_name = "REPORT")]
     ranges: Option<PathBuf>,
     /// Restore into a pool that is in use, replace newer values, and bring deleted keys back
     #[arg(long)]
     overwrite: bool,
+    /// With --ranges, store the absent keys from any file and also after the loss is accepted, even those that were deleted later
+    #[arg(long, requires = "ranges", conflicts_with = "overwrite")]
+    fill_absent: bool,
     /// Give up an interrupted restore, and let the pool serve the entries that it has stored
     #[arg(long, conflicts_with_all = ["file", "ranges", "overwrite"])]
     abandon: bool,
@@ -107,7 +110,7 @@ impl RestoreArguments {
         let options = self.pool.create_options_with_threads(self.threads.get())?;
         let Some(path) = &self.file else {
             ensure!(admin::abandon_restore(&options)?, "the pool has no unfinished restore");
-            print_outcome("abandoned the restore: the pool serves the entries that it has");
+            print_outcome("abandoned the restore: the pool keeps the entries that it has");
             return Ok(());
         };
         let is_stream = path.as_os_str() == "-";
@@ -119,7 +122,8 @@ impl RestoreArguments {
                 .with_context(|| format!("cannot read the lost ranges from {}", path.display()))
         };
         let ranges = self.ranges.as_ref().map(read_ranges).transpose()?;
-        let restore_options = RestoreOptions { ranges, overwrite: self.overwrite };
+        let Self { overwrite, fill_absent, .. } = self;
+        let restore_options = RestoreOptions { ranges, overwrite, fill_absent };
         if is_stream {
             let input =
                 refuse_terminal(open_input(path).context("cannot read the dump")?, "input")?;

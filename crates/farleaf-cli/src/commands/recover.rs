@@ -6,24 +6,24 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use farleaf::admin::{self, RecoveryOptions, RecoveryReport};
+use farleaf::admin::{self, RecoveryOptions, RecoveryReport, RecoveryRisk};
 use farleaf::{Bytes, KeyRange};
 use serde::Serialize;
 
 use crate::encoding::KeyFormat;
 use crate::output::OutputArguments;
 use crate::pool::PoolArguments;
+use crate::verdict::describe_unserved_keys;
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
-    /// Make the lost key ranges usable, and serve data that may be old. It implies --force,
-    /// unless lost ranges are listed already. Without --force it then accepts no others
+    /// Make the key ranges usable that an earlier recovery has listed as lost. With --force, serve data that may be old instead
     #[arg(long)]
     accept_loss: bool,
     /// Give up memory servers that do not answer. They must never start again with their data
     #[arg(long)]
     force: bool,
-    /// Where to write the dump files with the entries of lost ranges whose copy may be out of date
+    /// Where to keep a copy of the list of lost ranges, and the dump files with their entries that may be out of date
     #[arg(long, value_name = "DIR", default_value = ".")]
     export_dir: PathBuf,
     /// text, hex, or a tuple with its field types, such as tuple:u16,u64,str
@@ -56,6 +56,8 @@ struct PrintedReport {
     pool_id: String,
     loss_epoch: u64,
     export_files: Vec<String>,
+    is_restoring: bool,
+    shards_without_backup: Option<u64>,
 }
 
 impl Arguments {
@@ -69,6 +71,8 @@ impl Arguments {
             lost_ranges,
             export_files,
             is_acceptance_deferred,
+            is_restoring,
+            shards_without_backup,
             pool_id,
             loss_epoch,
             ..
@@ -77,16 +81,21 @@ impl Arguments {
             options,
             &self.export_dir,
         )?;
-        let needs_loss = refusal.as_ref().is_some_and(|risk| risk.may_serve_old_data());
-        if is_acceptance_deferred {
-            tracing::warn!(
-                "--accept-loss was not applied: the lost ranges may include keys that no earlier \
-                 recovery has listed"
-            );
-        }
-        let is_accepted = self.accept_loss && !is_acceptance_deferred;
+        let has_lost_ranges =
+            !lost_ranges.is_empty() && (!self.accept_loss || is_acceptance_deferred);
+        let failure = match &refusal {
+            Some(risk) => Some(describe_refusal(risk)),
+            None if !is_restoring && shards_without_backup.is_none() && !has_lost_ranges => {
+                Some("UNKNOWN: the pool does not answer. Run `farleaf status`.".to_owned())
+            }
+            None => describe_unserved_keys(
+                is_restoring,
+                has_lost_ranges,
+                shards_without_backup.unwrap_or(0),
+            ),
+        };
         let report = PrintedReport {
-            ok: refusal.is_none() && (is_accepted || lost_ranges.is_empty()),
+            ok: failure.is_none(),
             refusal: refusal.map(|risk| risk.to_string()),
             missing_servers,
             lost_shards,
@@ -96,8 +105,10 @@ impl Arguments {
             pool_id: format!("{pool_id:016x}"),
             loss_epoch,
             export_files: export_files.iter().map(|path| path.display().to_string()).collect(),
+            is_restoring,
+            shards_without_backup,
         };
-        self.output.print_verdict(&report, describe_report(&report, needs_loss), report.ok)
+        self.output.print_verdict(&report, describe_report(&report, failure), report.ok)
     }
 
     fn print_range(&self, range: &KeyRange) -> PrintedRange {
@@ -113,7 +124,7 @@ impl Arguments {
     }
 }
 
-fn describe_report(report: &PrintedReport, needs_loss: bool) -> String {
+fn describe_report(report: &PrintedReport, failure: Option<String>) -> String {
     let mut lines = Vec::new();
     for PrintedRange { from, before } in &report.lost_ranges {
         let from = from.as_ref().map_or("from the start".into(), |key| format!("from {key}"));
@@ -127,20 +138,26 @@ fn describe_report(report: &PrintedReport, needs_loss: bool) -> String {
     lines.extend(report.entries.map(|count| format!("entries kept     {count}")));
     let describe_file = |path: &String| format!("exported to      {}", path.escape_debug());
     lines.extend(report.export_files.iter().map(describe_file));
-    lines.push(match (&report.refusal, report.ok) {
-        (Some(refusal), _) if needs_loss => format!(
-            "REFUSED: {refusal}. Nothing was changed. To give up any newer values and serve the \
-             data that the pool has, repeat with --force --accept-loss."
-        ),
-        (Some(refusal), _) => format!(
-            "REFUSED: {refusal}. Nothing was changed. If no missing server can return with its \
-             data, stop them, remove their images, and repeat with --force."
-        ),
-        (None, false) => "LOST: the pool serves all other keys. Requests for the lost ranges fail \
-                          until `farleaf recover --accept-loss` makes them usable. Before that, \
-                          `farleaf restore --ranges` can fill them from a dump."
-            .to_owned(),
-        (None, true) => "ok: the pool serves every key".to_owned(),
-    });
+    lines.push(failure.unwrap_or_else(|| "ok: the pool serves every key".to_owned()));
     lines.join("\n")
+}
+
+fn describe_refusal(risk: &RecoveryRisk) -> String {
+    let advice = match risk {
+        RecoveryRisk::UnlistedLoss => {
+            "Run `farleaf recover` without --accept-loss, and fill the ranges that it lists."
+        }
+        RecoveryRisk::UnfinishedRepair => {
+            "Wait for `farleaf restore --ranges`, repeat it, or give it up with `farleaf restore --abandon`."
+        }
+        _ if risk.may_serve_old_data() => {
+            "To give up any newer values and serve the data that the pool has, repeat with --force \
+             --accept-loss. Lost key ranges then stay listed."
+        }
+        _ => {
+            "If no missing server can return with its data, stop them, remove their images, and repeat \
+             with --force."
+        }
+    };
+    format!("REFUSED: {risk}. Nothing was changed. {advice}")
 }

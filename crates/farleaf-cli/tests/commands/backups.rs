@@ -1,5 +1,7 @@
 //! `dump` and `restore` never damage a backup or newer data, unless they are told to.
 
+mod drills;
+
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::process::{Command, Stdio};
@@ -7,7 +9,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use farleaf::{Options, admin};
-use farleaf_launcher::list_addresses;
+use farleaf_launcher::{Node, list_addresses};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -55,6 +57,14 @@ impl Site {
         self.create_command(line).expect_failure(1, expected_text);
     }
 
+    /// Requires exit status 1, and a last line that starts with `expected_word`.
+    #[track_caller]
+    fn expect_verdict(&self, line: &str, expected_word: &str) {
+        let text =
+            String::from_utf8(run_to_exit(&mut self.create_command(line), 1).stdout).unwrap();
+        assert!(text.lines().last().unwrap().starts_with(expected_word), "{text}");
+    }
+
     fn read_file(&self, name: &str) -> Vec<u8> {
         fs::read(self.directory.path().join(name)).unwrap()
     }
@@ -79,15 +89,16 @@ impl Site {
         let output = run_to_exit(&mut self.create_command("recover --json"), 1).stdout;
         self.write_file(name, &output);
         let report: Value = serde_json::from_slice(&output).unwrap();
-        let ranges = report["lost_ranges"].as_array().unwrap().clone();
-        assert!(!ranges.is_empty() && report["refusal"].is_null(), "{report}");
-        move |key| {
-            ranges.iter().any(|range| {
-                range["from"].as_str().is_none_or(|from| from <= key)
-                    && range["before"].as_str().is_none_or(|before| key < before)
-            })
-        }
+        assert!(report["lost_ranges"][0].is_object() && report["refusal"].is_null(), "{report}");
+        move |key| is_listed(&report, key)
     }
+}
+
+fn is_listed(report: &Value, key: &str) -> bool {
+    report["lost_ranges"].as_array().unwrap().iter().any(|range| {
+        range["from"].as_str().is_none_or(|from| from <= key)
+            && range["before"].as_str().is_none_or(|before| key < before)
+    })
 }
 
 fn create_entries(count: usize, value_length: usize) -> Entries {
@@ -128,6 +139,7 @@ fn a_repair_before_the_acceptance_changes_only_the_lost_ranges() {
     let lost_key = dumped.keys().find(|key| is_lost(key)).unwrap();
     site.expect_refusal("restore old.dump", "has been written to");
     site.expect_refusal("dump rest.dump", "the key range is lost");
+    site.expect_verdict("check", "LOST");
     site.run("dump --skip-lost rest.dump");
     let copy = Site::start(3, &Entries::new());
     copy.write_file("rest.dump", site.read_file("rest.dump"));
@@ -147,7 +159,7 @@ fn a_repair_before_the_acceptance_changes_only_the_lost_ranges() {
     site.assert_entries(&expected);
 
     site.run(&format!("delete {lost_key}"));
-    site.expect_refusal("restore --ranges lost.json old.dump", "restored already");
+    site.expect_refusal("restore --ranges lost.json old.dump", "the loss is accepted");
     expected.remove(lost_key);
     site.assert_entries(&expected);
     site.run("check");
@@ -171,13 +183,72 @@ fn a_repair_after_the_acceptance_keeps_later_writes_and_its_dump() {
     client.close();
     site.write_file("late.json", site.run("recover --json"));
     site.expect_refusal("restore --ranges late.json old.dump", "lists no lost range");
-    site.run("restore --ranges lost.json old.dump");
+    let before_repair = site.run("scan");
+    site.expect_refusal("restore --ranges lost.json old.dump", "clients may have deleted keys");
+    assert!(site.run("scan") == before_repair);
+    let output = site.run("restore --ranges lost.json --fill-absent old.dump");
+    let stored_count = expected.len() - before_repair.lines().count();
+    assert!(output.starts_with(&format!("restored {stored_count} entries")), "{output}");
     site.assert_entries(&expected);
     site.run("restore --ranges lost.json --overwrite old.dump");
     site.assert_entries(&merge_entries(&dumped, &current, &is_lost));
     site.run("check");
     site.run("dump --overwrite old.dump");
     site.run("dump old.dump");
+}
+
+#[test]
+fn the_newest_dump_fills_the_lost_ranges_in_any_order() {
+    let (mut site, _, current) = start_changed_site();
+    site.run("dump --format-version 2 undated.dump");
+    site.run("dump new.dump");
+    let is_lost = site.lose_servers("lost.json");
+    site.run("restore --ranges lost.json undated.dump");
+    site.expect_refusal("restore --ranges lost.json undated.dump", "does not tell the age");
+    site.run("restore --ranges lost.json old.dump");
+    let output = site.run("restore --ranges lost.json new.dump");
+    let stored_count = current.keys().filter(|key| is_lost(key)).count();
+    assert!(output.starts_with(&format!("restored {stored_count} entries")), "{output}");
+    site.expect_refusal("restore --ranges lost.json old.dump", "from a newer dump");
+    site.expect_refusal("restore --ranges lost.json undated.dump", "does not tell the age");
+    site.run("recover --accept-loss");
+    site.assert_entries(&current);
+}
+
+#[test]
+fn a_loss_is_not_accepted_during_its_repair_and_an_abandoned_repair_stores_nothing_more() {
+    let (mut site, dumped, _) = start_changed_site();
+    let is_lost = site.lose_servers("lost.json");
+    let dump = site.read_file("old.dump");
+    let mut command = site.create_command("restore --ranges lost.json -");
+    let mut restore = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut input = restore.stdin.take().unwrap();
+    // The restore reads its third block only after it has begun.
+    input.write_all(&dump[..4 << 20]).unwrap();
+    site.expect_verdict("recover --accept-loss", "REFUSED: a restore has begun");
+    site.run("restore --abandon");
+    site.run("recover --accept-loss");
+    site.run("delete --all");
+    input.write_all(&dump[4 << 20..]).ok();
+    drop(input);
+    assert_eq!(restore.wait().unwrap().code(), Some(1));
+    assert!(dumped.keys().any(|key| is_lost(key)));
+    site.assert_entries(&Entries::new());
+}
+
+#[test]
+fn a_new_pool_answers_nobody_before_the_first_byte_of_its_dump() {
+    let (source, target) = (Site::start(3, &create_entries(1, 1)), Site::start(3, &Entries::new()));
+    source.run("dump index.dump");
+    let mut command = target.create_command("restore -");
+    let mut restore = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the pool is closed", || {
+        !target.create_command("scan").output().unwrap().status.success()
+    });
+    target.expect_refusal("put key:000000 newer", "a restore has exclusive use of the pool");
+    restore.stdin.take().unwrap().write_all(&source.read_file("index.dump")).unwrap();
+    assert!(restore.wait().unwrap().success());
+    target.assert_entries(&create_entries(1, 1));
 }
 
 #[test]
@@ -287,6 +358,8 @@ fn an_interrupted_restore_excludes_other_clients_until_it_is_repeated() {
     damaged[4 << 20] ^= 1;
     target.write_file("input", &dump[..1000]);
     target.create_shell_command("restore - <input").expect_failure(1, "nothing was restored");
+    target.expect_refusal("get key:004999", "a restore has exclusive use of the pool");
+    target.run("restore --abandon");
     target.run("status");
     for (content, expected_text) in [(&dump[..dump.len() - 1], "truncated"), (&damaged, "damaged")]
     {
@@ -298,6 +371,7 @@ fn an_interrupted_restore_excludes_other_clients_until_it_is_repeated() {
     }
     let status = run_to_exit(&mut target.create_command("status"), 1).stdout;
     assert!(String::from_utf8(status).unwrap().contains("RESTORING"));
+    ["recover", "check"].into_iter().for_each(|line| target.expect_verdict(line, "RESTORING"));
 
     // The repetition has a later dump, and must leave nothing of the earlier one.
     source.run("delete --before key:000100");

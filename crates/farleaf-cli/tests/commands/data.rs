@@ -137,6 +137,8 @@ fn a_dump_restores_into_another_pool_unless_it_is_truncated() {
     assert!(source.run(&["dump", whole]).starts_with("dumped 100000 entries"));
     fs::write(truncated, fs::read(whole).unwrap().split_last().unwrap().1).unwrap();
     target.create_command(&["restore", truncated]).expect_failure(1, "truncated");
+    target.create_command(&["scan", "--count"]).expect_failure(1, "a restore has exclusive use");
+    target.run(&["restore", "--abandon"]);
     assert_eq!(target.run(&["scan", "--count"]), "0\n");
     assert!(target.run(&["restore", whole]).starts_with("restored 100000 entries"));
     assert!(target.run(&["scan"]) == source.run(&["scan"]));

@@ -26,7 +26,9 @@ fn start_loaded_pool(server_count: usize) -> Pool {
 
 /// Returns the exit code and the report of a command with `--json`.
 fn run_with_json(pool: &Pool, arguments: &[&str]) -> (i32, Value) {
-    let output = pool.create_command(arguments).arg("--json").output().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let output =
+        pool.create_command(arguments).arg("--json").current_dir(&directory).output().unwrap();
     (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap_or_default())
 }
 

@@ -392,8 +392,14 @@ fn up_keeps_the_memory_servers_of_a_stopped_pool_until_it_is_recovered() {
     // A RESP server gives up joining after 5 s.
     std::thread::sleep(std::time::Duration::from_secs(7));
     assert_eq!(process.get_exit_status(), None);
-    let mut recover = pool.pool.create_command(&["recover", "--accept-loss"]);
-    wait_until("the pool is recovered", || recover.output().unwrap().status.success());
+    let run_recovery = |arguments: &[&str]| {
+        let mut command = pool.pool.create_command(arguments);
+        command.current_dir(&pool.directory).output().unwrap().status.success()
+    };
+    wait_until("the pool is recovered", || {
+        run_recovery(&["recover", "--force", "--accept-loss"])
+            || run_recovery(&["recover", "--accept-loss"])
+    });
     let mut lines = BufReader::new(process.take_output().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("is ready")));
     process.terminate();

@@ -1,6 +1,7 @@
 //! What the configuration records about restores from a dump.
 
-use farleaf_fabric::Epoch;
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 /// The restore that has exclusive use of a new pool. Each `owner` is the random id of one process.
@@ -32,8 +33,78 @@ pub struct RestoreState {
     /// The progress of a restore into a new pool.
     pub phase: RestorePhase,
     /// The owner of the last restore that has filled a new pool. By this, an owner tells its own last
-    /// step from that of a restore which has replaced it.
+    /// step from that of a restore which has replaced it. After a repair, it is [`Repair::source_time_us`] instead.
     pub finished_owner: Option<u64>,
-    /// The last `salvage_epoch` whose lost ranges were restored from a complete dump, or 0.
-    pub repaired_epoch: Epoch,
+    /// The other fields of the [`Repair`], which has no field of its own because release 0.6.0 must compute the same
+    /// configurations. That release stores the last `salvage_epoch` whose ranges it has filled from a complete dump.
+    pub repair_word: u64,
+}
+
+/// The last restore into lost ranges, which is called a repair.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Repair {
+    /// The random id of the process that has begun it and not finished. No other may change the lost ranges, and
+    /// their loss cannot be accepted.
+    pub owner: Option<NonZeroU32>,
+    /// The low bits of the `salvage_epoch` in which it began.
+    pub loss_epoch: u32,
+    /// Whether the ranges of that epoch have the entries of a complete dump.
+    pub is_complete: bool,
+    /// The time of the newest dump that any repair has used. It is 0 for a dump that does not tell its time.
+    pub source_time_us: Option<u64>,
+}
+
+impl Repair {
+    /// The largest `owner`.
+    pub const MAX_OWNER: u32 = (1 << 30) - 1;
+    const PACKED_FLAG: u64 = 1 << 63;
+    const COMPLETE_FLAG: u64 = 1 << 62;
+}
+
+impl RestoreState {
+    /// Returns the last repair.
+    pub fn get_repair(&self) -> Repair {
+        let word = self.repair_word;
+        if word & Repair::PACKED_FLAG == 0 {
+            let (is_complete, source_time_us) = (word != 0, (word != 0).then_some(0));
+            return Repair { owner: None, loss_epoch: word as u32, is_complete, source_time_us };
+        }
+        Repair {
+            owner: NonZeroU32::new((word >> 32) as u32 & Repair::MAX_OWNER),
+            loss_epoch: word as u32,
+            is_complete: word & Repair::COMPLETE_FLAG != 0,
+            source_time_us: self.finished_owner,
+        }
+    }
+
+    /// Returns this state with `repair` as the last one.
+    pub fn with_repair(self, repair: Repair) -> Self {
+        let owner = u64::from(repair.owner.map_or(0, NonZeroU32::get));
+        let flags = Repair::PACKED_FLAG | (u64::from(repair.is_complete) * Repair::COMPLETE_FLAG);
+        let repair_word = flags | owner << 32 | u64::from(repair.loss_epoch);
+        Self { finished_owner: repair.source_time_us, repair_word, ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repair_is_stored_in_the_fields_of_release_0_6_0() {
+        let old: RestoreState = postcard::from_bytes(&[0, 1, 77, 9]).unwrap();
+        let expected =
+            Repair { owner: None, loss_epoch: 9, is_complete: true, source_time_us: Some(0) };
+        assert_eq!(old.get_repair(), expected);
+        assert_eq!(RestoreState::default().get_repair(), Repair::default());
+        let largest = Repair {
+            owner: NonZeroU32::new(Repair::MAX_OWNER),
+            loss_epoch: u32::MAX,
+            is_complete: false,
+            source_time_us: Some(u64::MAX),
+        };
+        for repair in [Repair::default(), expected, largest] {
+            assert_eq!(old.with_repair(repair).get_repair(), repair);
+        }
+    }
 }

@@ -33,6 +33,7 @@ use crate::support::*;
 
 const FORCE: RecoveryOptions = RecoveryOptions { force: true, accept_loss: false };
 const ACCEPT_LOSS: RecoveryOptions = RecoveryOptions { force: false, accept_loss: true };
+const TRUST_OLD_DATA: RecoveryOptions = RecoveryOptions { force: true, accept_loss: true };
 const ENTRY_COUNT: u64 = 4000;
 
 fn run_recovery(cluster: &mut Cluster, options: RecoveryOptions) -> RecoveryReport {
@@ -72,7 +73,18 @@ fn start_exporting_recovery(
 fn accept_loss(cluster: &mut Cluster) -> RecoveryReport {
     let start = cluster.network.get_time();
     let report = run_recovery(cluster, ACCEPT_LOSS);
+    assert!(report.refusal.is_none() && !report.is_acceptance_deferred, "{report:?}");
     cluster.record_accepted_loss(start, &report.lost_ranges);
+    report
+}
+
+/// Recovers in spite of every risk, and then accepts the lost ranges. Returns the first report.
+fn accept_any_loss(cluster: &mut Cluster) -> RecoveryReport {
+    let report = run_recovery(cluster, TRUST_OLD_DATA);
+    assert_eq!(report.refusal, None);
+    if !report.lost_ranges.is_empty() {
+        assert!(accept_loss(cluster).lost_ranges == report.lost_ranges);
+    }
     report
 }
 
@@ -426,7 +438,7 @@ fn count_reused_pointers(seeded_bug: Option<SeededBug>) -> usize {
     cluster.network.options.seeded_bug = seeded_bug;
     let old_pointers = list_allocated_nodes(&mut cluster);
     (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
-    accept_loss(&mut cluster);
+    accept_any_loss(&mut cluster);
     let removed_pointers = &old_pointers - &list_allocated_nodes(&mut cluster);
     assert!(!removed_pointers.is_empty(), "the lost shards had no node");
     // Claims go to random groups, and these entries need enough of them to reach a lost shard.
@@ -521,7 +533,10 @@ fn count_remaining_images(options: RecoveryOptions, seeded_bug: Option<SeededBug
         list_allocated_nodes(&mut cluster).iter().map(|it| it.node).collect();
     // Without empty successors, the lost shards go to free extents of the survivors.
     (0..2).for_each(|index| cluster.network.kill_server(ServerId(index)));
-    assert_eq!(run_recovery(&mut cluster, options).refusal, None);
+    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, None);
+    if options.accept_loss {
+        accept_loss(&mut cluster);
+    }
     let mut images = read_images(&mut cluster, |state| state == NodeState::Free);
     images
         .retain(|(pointer, image)| old_nodes.contains(&pointer.node) && *image != [0; NODE_BYTES]);

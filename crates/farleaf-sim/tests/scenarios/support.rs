@@ -155,7 +155,7 @@ impl Exports {
             self.0.borrow_mut().extend(entries.map(|(key, value)| (key.into(), value.into())));
             Ok(())
         };
-        farleaf_tree::recover_pool(fabric, addresses, options, export).await
+        farleaf_tree::recover_pool(fabric, addresses, options, export, |_| None).await
     }
 
     pub fn contains_entry(&self, key: &[u8], value: &[u8]) -> bool {

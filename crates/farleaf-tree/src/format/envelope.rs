@@ -85,17 +85,26 @@ impl<'a> Envelope<'a> {
         bytes.is_empty().then_some(Self { effect, previous, ..head })
     }
 
-    /// Returns the anchor of the intent that begins with `bytes`, which may be only its first chunk.
-    pub(crate) fn find_anchor(mut bytes: &'a [u8]) -> Option<&'a [u8]> {
-        Self::take_head(&mut bytes)?.get_anchor()
+    /// Returns the batch of the envelope that begins with `bytes`, which may be only its first chunk.
+    pub(crate) fn find_batch_id(mut bytes: &[u8]) -> Option<BatchId> {
+        Self::take_kind(&mut bytes).and_then(|_| take_batch_id(&mut bytes))
+    }
+
+    /// As [`Envelope::find_batch_id`], and returns the anchor of an intent and whether it has an effect.
+    pub(crate) fn find_intent(mut bytes: &'a [u8]) -> Option<(&'a [u8], bool)> {
+        Some((Self::take_head(&mut bytes)?.get_anchor()?, take_varint(&mut bytes)? != 0))
+    }
+
+    fn take_kind(bytes: &mut &[u8]) -> Option<EnvelopeKind> {
+        let word = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
+        let kinds = [EnvelopeKind::Pending, EnvelopeKind::Committed, EnvelopeKind::Intent];
+        kinds.get((word ^ INLINE_ENVELOPE_FLAGS) as usize).copied()
     }
 
     /// Removes the fields before the values from `bytes`.
     fn take_head(bytes: &mut &'a [u8]) -> Option<Self> {
-        let word = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
-        let kinds = [EnvelopeKind::Pending, EnvelopeKind::Committed, EnvelopeKind::Intent];
         let envelope = Self {
-            kind: *kinds.get((word ^ INLINE_ENVELOPE_FLAGS) as usize)?,
+            kind: Self::take_kind(bytes)?,
             id: take_batch_id(bytes)?,
             keys: take_string(bytes)?,
             effect: Effect::None,

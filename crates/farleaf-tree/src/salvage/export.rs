@@ -1,6 +1,6 @@
 //! Collects the entries that a recovery can neither keep nor prove obsolete: those of the discarded leaves whose
-//! key no remaining leaf covers. Each may be the last acknowledged value of its key, or one that was replaced,
-//! deleted or never acknowledged.
+//! key no remaining leaf covers, and the [intents](super::intents) whose decision is lost. Each may be the last
+//! acknowledged value of its key, or one that was replaced, deleted or never acknowledged.
 
 use std::collections::BTreeMap;
 
@@ -42,13 +42,13 @@ pub(super) fn split_batches<'a>(leaves: impl Iterator<Item = &'a Leaf>) -> Vec<V
 pub(super) struct ExportedValues(BTreeMap<Bytes, Vec<Vec<u8>>>);
 
 impl ExportedValues {
-    /// Reads the entries of `leaves` that lie in `gaps`. It omits a large value that has lost a node.
+    /// Reads the entries of `leaves` that lie in `ranges`. It omits a large value that has lost a node.
     pub(super) async fn read(
         survivors: &Survivors,
         leaves: &[Pointer],
-        gaps: &LostRanges,
+        ranges: &LostRanges,
     ) -> Result<Self, RecoveryError> {
-        let reads = leaves.iter().map(|&leaf| read_entries(survivors, leaf, gaps));
+        let reads = leaves.iter().map(|&leaf| read_entries(survivors, leaf, ranges));
         let (mut reads, mut values) =
             (stream::iter(reads).buffered(LEAF_CONCURRENCY), Self::default());
         while let Some(entries) = reads.try_next().await? {
@@ -78,19 +78,19 @@ impl ExportedValues {
 async fn read_entries(
     survivors: &Survivors,
     leaf: Pointer,
-    gaps: &LostRanges,
+    ranges: &LostRanges,
 ) -> Result<Vec<(Bytes, Vec<u8>)>, RecoveryError> {
     let (entries, mut result) = (read_leaf(survivors, leaf).await?.0.entries, Vec::new());
-    for index in (0..entries.len()).filter(|&index| gaps.contains_key(entries.get_key(index))) {
+    for index in (0..entries.len()).filter(|&index| ranges.contains_key(entries.get_key(index))) {
         let stored = entries.get_stored(index);
         let value = match stored.is_overflow() {
             true => read_large_value(survivors, stored.bytes).await?,
             false => Some(stored.bytes.to_vec()),
         };
-        // The decision of a batch is not known here, so an envelope yields both of its values.
+        // The decision of a batch is not known here, so an envelope yields both of its values, the newer one first.
         let values = match value.as_deref().filter(|_| stored.is_envelope()).map(Envelope::decode) {
             None => [value, None],
-            Some(envelope) => [false, true].map(|it| Some(envelope?.get_value(it)?.to_vec())),
+            Some(envelope) => [true, false].map(|it| Some(envelope?.get_value(it)?.to_vec())),
         };
         let key = Bytes::from_slice(entries.get_key(index));
         result.extend(values.into_iter().flatten().map(|value| (key.clone(), value)));

@@ -1,25 +1,36 @@
 //! The intents of unfinished batches. The value of such a key depends on its anchor, so it is lost with that.
+//!
+//! A reader takes an intent whose anchor has no envelope for aborted. If the envelope of the anchor may have been
+//! lost, it would so serve the previous value of an acknowledged batch. Such an intent is exported and removed.
 
+use std::collections::BTreeSet;
+
+use farleaf_fabric::{Fabric, SeededBug};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashSet;
 
 use crate::entries::Entries;
 use crate::format::envelope::Envelope;
 use crate::format::overflow::decode_reference;
-use crate::key::{copy_bytes, join_key};
-use crate::lost_ranges::LostRanges;
-use crate::request::{Bytes, Span};
+use crate::key::copy_bytes;
+use crate::lost_ranges::{LossList, create_key_span};
+use crate::request::{BatchId, Bytes};
 
-struct Intent {
+/// The first fields of a value that looks like an envelope.
+struct Head {
     /// Its leaf, or its first overflow node.
     node: Pointer,
     key: Bytes,
-    anchor: Bytes,
+    id: BatchId,
+    /// It is `None` on the anchor itself.
+    anchor: Option<Bytes>,
+    /// Whether the value of the key depends on the decision of the batch.
+    has_effect: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Intents {
-    intents: Vec<Intent>,
+    heads: Vec<Head>,
     /// The leaves with small envelopes, and the first nodes of large ones. A plain value can look like one too.
     envelope_nodes: Vec<Pointer>,
 }
@@ -33,27 +44,54 @@ impl Intents {
         }
     }
 
-    /// Adds the value of `key` in `node` that begins with `chunk`, if that looks like an intent.
+    /// Adds the value of `key` in `node` that begins with `chunk`, if that looks like an envelope.
     pub(super) fn add_chunk(&mut self, node: Pointer, key: &[u8], chunk: &[u8]) {
-        let anchor = Envelope::find_anchor(chunk).map(copy_bytes);
-        self.intents.extend(anchor.map(|anchor| Intent { node, key: copy_bytes(key), anchor }));
+        let Some(id) = Envelope::find_batch_id(chunk) else { return };
+        let (anchor, has_effect) = Envelope::find_intent(chunk).unzip();
+        let (anchor, has_effect) = (anchor.map(copy_bytes), has_effect == Some(true));
+        self.heads.push(Head { node, key: copy_bytes(key), id, anchor, has_effect });
     }
 
     pub(super) fn append(&mut self, mut other: Self) {
-        self.intents.append(&mut other.intents);
+        self.heads.append(&mut other.heads);
         self.envelope_nodes.append(&mut other.envelope_nodes);
     }
 
-    /// Returns the spans of the keys whose intents are in `kept` nodes, and whose anchors are in `lost_ranges`.
-    pub(super) fn list_lost_spans(
-        self,
+    /// Adds the keys to `list` whose intents are in `kept` nodes, and whose anchors are listed. Returns those
+    /// whose value is unknown, which the caller must remove.
+    pub(super) fn list_lost_keys(
+        mut self,
+        fabric: &Fabric,
         kept: &FxHashSet<Pointer>,
-        lost_ranges: &LostRanges,
-    ) -> Vec<Span> {
+        list: &mut LossList,
+    ) -> BTreeSet<Bytes> {
         let nodes = FxHashSet::from_iter(self.envelope_nodes.iter().filter(|it| kept.contains(it)));
-        let is_lost =
-            |it: &Intent| nodes.contains(&it.node) && lost_ranges.contains_key(&it.anchor);
-        let keys = self.intents.into_iter().filter(is_lost).map(|intent| intent.key);
-        keys.map(|key| Span { high: join_key(&key, &[0]), low: key }).collect()
+        self.heads.retain(|head| nodes.contains(&head.node));
+        let anchors = self.heads.iter().filter(|head| head.anchor.is_none());
+        let decidable_ids = BTreeSet::from_iter(anchors.map(|head| head.id));
+        let mut unknown_keys = BTreeSet::new();
+        // A key that becomes listed can be the anchor of an earlier batch.
+        loop {
+            let lost_ranges = list.merge_classes();
+            let has_lost_anchor =
+                |it: &mut Head| it.anchor.as_ref().is_some_and(|it| lost_ranges.contains_key(it));
+            let (mut emptied, mut current) = (Vec::new(), Vec::new());
+            for Head { key, id, anchor, has_effect, .. } in
+                self.heads.extract_if(.., has_lost_anchor)
+            {
+                fabric.count_event("intent_without_anchor_listed");
+                let is_known = !has_effect
+                    || decidable_ids.contains(&id)
+                    || anchor.is_some_and(|anchor| list.current.contains_key(&anchor))
+                    || fabric.has_bug(SeededBug("keep-intent-without-anchor"));
+                if is_known { &mut current } else { &mut emptied }.push(create_key_span(&key));
+                unknown_keys.extend((!is_known).then_some(key));
+            }
+            if emptied.is_empty() && current.is_empty() {
+                return unknown_keys;
+            }
+            list.add_emptied(emptied);
+            list.add_current(current);
+        }
     }
 }

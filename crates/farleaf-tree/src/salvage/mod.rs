@@ -3,11 +3,11 @@
 //! 1. [`survey`] reads every allocated node, and [`selection`] finds the leaves that stay.
 //! 2. The entries of other leaves that are not provably obsolete go to a durable [`export`].
 //! 3. All nodes that do not stay are freed, including the inner nodes.
-//! 4. The key ranges without a current leaf are recorded in the pool. If their loss is accepted, the last step frees that record.
+//! 4. The key ranges without a current leaf are recorded in the pool.
 //! 5. [`rebuild`] gives each gap an empty leaf, and writes the [`inner_levels`] anew.
 //!
 //! No session runs meanwhile. After a crash at any point, another run finds the same leaves and the
-//! same lost ranges.
+//! same lost ranges. A run that accepts their loss does none of these steps, and only frees the record.
 //!
 //! The thread that runs a step also renews its lease. So every computation, allocation and drop whose
 //! time grows with the pool lies between two leases, and each step awaits a reply per batch of nodes.
@@ -39,8 +39,11 @@ use self::rebuild::Builder;
 use self::survey::{Survey, survey_pool};
 use self::tables::Tables;
 use crate::entries::Entries;
-use crate::lost_ranges::{LostRanges, StoredRecord, encode_record_nodes, read_record};
-use crate::request::{KeyRange, MAX_KEY_BYTES, Span};
+use crate::format::node::ROOT;
+use crate::lost_ranges::{
+    LossList, StoredRecord, encode_record_nodes, get_record_chunk_bytes, read_record,
+};
+use crate::request::{KeyRange, Span};
 
 /// The number of nodes that are read or written at a time.
 const CONCURRENCY: usize = 256;
@@ -50,8 +53,8 @@ const CONCURRENCY: usize = 256;
 pub struct RecoveryOptions {
     /// Recover in spite of a [`RecoveryRisk`], unless the pool may then serve old data.
     pub force: bool,
-    /// Make the lost ranges usable, and serve data that may be old. It implies `force`,
-    /// unless an earlier recovery has listed lost ranges. Without `force` it then accepts no others.
+    /// Without `force`, make the ranges usable that an earlier recovery has listed as lost, and refuse if more may
+    /// be lost. With `force`, serve data that may be old instead, and accept no range.
     pub accept_loss: bool,
 }
 
@@ -70,12 +73,18 @@ pub struct RecoveryReport {
     /// The ranges without a copy, in ascending order, with those of earlier recoveries whose loss was
     /// not accepted.
     pub lost_ranges: Vec<KeyRange>,
-    /// The dump files with the entries of `lost_ranges` whose copy may be out of date. They include those of an
-    /// interrupted call. The caller of [`recover_pool`] fills this in.
+    /// The dump files with the entries of `lost_ranges` whose copy may be out of date. They include those of
+    /// earlier calls. The caller of [`recover_pool`] fills this in.
     pub export_files: Vec<PathBuf>,
-    /// Requests for `lost_ranges` still fail in spite of `accept_loss`, since they may include keys that
-    /// no earlier report has listed. Another call accepts them.
+    /// Requests for `lost_ranges` still fail in spite of `accept_loss`, since only a call without `force` that
+    /// follows their listing accepts them.
     pub is_acceptance_deferred: bool,
+    /// Whether a restore has exclusive use of the pool, so that it serves no key.
+    pub is_restoring: bool,
+    /// The number of shards that take no writes, if that is known. The caller of [`recover_pool`] fills this in.
+    pub shards_without_backup: Option<u64>,
+    /// No recovery that began with a lower `loss_epoch` has exported entries of `lost_ranges`.
+    pub first_export_epoch: u64,
     /// The identity of the pool.
     pub pool_id: u64,
     /// The epoch of the last recovery that may have lost entries, or 0. It identifies `lost_ranges`.
@@ -87,69 +96,89 @@ pub struct RecoveryReport {
 ///
 /// Before it frees any node, it passes its configuration and the entries that it can neither keep nor prove obsolete
 /// to `export`, in one or more calls. That must store them durably. Each list is in key order, and a key with several values is in several.
+///
+/// If the list of an earlier loss is lost too, `read_list_copy` may return what [`PoolHistory::loss_record`](crate::PoolHistory::loss_record)
+/// had for the same pool, loss epoch and record. Otherwise every key counts as lost.
 pub async fn recover_pool(
     fabric: &Rc<Fabric>,
     addresses: &[String],
     options: RecoveryOptions,
     export: impl Fn(&Configuration, &[Entries]) -> Result<(), String>,
+    read_list_copy: impl Fn(&Configuration) -> Option<Vec<u8>>,
 ) -> Result<RecoveryReport, RecoveryError> {
     fabric.enable_flow_control();
     let recovery = Recovery::new(fabric, addresses, options.force, options.accept_loss);
     let inspect = async |survivors: &Survivors| {
         let record = read_loss_record(fabric, survivors).await?;
-        Ok((survivors.get_damage(), survivors.get_configuration().clone(), record))
+        let (damage, refusal) = (survivors.get_damage(), recovery.find_refusal(survivors));
+        Ok((damage, refusal, survivors.get_configuration().clone(), record))
     };
-    let (damage, configuration, record) = recovery.inspect_pool(inspect).await?;
-    let mut lost_ranges = record.decode_ranges();
+    let (damage, refusal, configuration, record) = recovery.inspect_pool(inspect).await?;
+    let mut loss_list = record.decode_list(|| None);
     refresh_clock(fabric).await;
     let mut report = RecoveryReport {
-        refusal: damage.risk.filter(|risk| !recovery.accepts_risk(risk)),
+        refusal,
         missing_servers: damage.missing_servers,
         lost_shards: damage.lost_shard_count,
         pool_id: configuration.pool_id,
+        is_restoring: configuration.restore.phase.get_owner().is_some(),
         ..RecoveryReport::default()
     };
-    if report.refusal.is_some() {
-        let nodes = recovery.preview_pool(async |it| survey_pool(fabric, it, false).await).await?;
-        // The pool may be in use, so the survey can have met a leaf both before and after its split.
-        if let Ok(survey) = nodes.select_nodes(fabric) {
-            (report.entries, lost_ranges) = (Some(survey.entry_count), survey.lost_ranges);
+    let mut is_accepted = false;
+    if let Some(refusal) = &report.refusal {
+        if *refusal != RecoveryRisk::UnfinishedRepair {
+            let nodes = recovery.preview_pool(async |it| survey_pool(fabric, it, false).await);
+            // The pool may be in use, so the survey can have met a leaf both before and after its split.
+            if let Ok(survey) = nodes.await?.select_nodes(fabric, || read_list_copy(&configuration))
+            {
+                (report.entries, loss_list) = (Some(survey.entry_count), survey.loss_list);
+            }
         }
     } else if !report.missing_servers.is_empty()
         || configuration.is_recovering()
-        || options.accept_loss && configuration.loss_record.is_some()
+        || recovery.accepts_lost_ranges() && configuration.loss_record.is_some()
     {
         recovery.acquire_pool().await?;
         let get_configuration = async |it: &Survivors| Ok(it.get_configuration().clone());
-        let configuration = recovery.run_exclusively(get_configuration).await?;
-        // A salvage follows a new loss, or a recovery that was interrupted before its report.
-        let is_list_outdated = configuration.loss_record.is_some() && configuration.needs_salvage();
-        report.is_acceptance_deferred = options.accept_loss && !options.force && is_list_outdated;
-        let accepts_loss = options.accept_loss && !report.is_acceptance_deferred;
-        let export =
-            |layers: &[Entries]| export(&configuration, layers).map_err(RecoveryError::Export);
-        let repair = |records_loss| {
-            repair_pool(fabric, &recovery, &configuration, export, accepts_loss, records_loss)
-        };
-        (report.entries, lost_ranges) = match repair(true).await {
-            Err(RecoveryError::PoolFull) if accepts_loss => repair(false).await,
-            result => result,
-        }?;
+        let acquired = recovery.run_exclusively(get_configuration).await?;
+        if acquired.needs_salvage() {
+            let export =
+                |layers: &[Entries]| export(&acquired, layers).map_err(RecoveryError::Export);
+            let salvage = |max_record_nodes| {
+                salvage_pool(
+                    fabric,
+                    &recovery,
+                    &acquired,
+                    export,
+                    &read_list_copy,
+                    max_record_nodes,
+                )
+            };
+            let entry_count;
+            (entry_count, loss_list) = match salvage(usize::MAX).await {
+                Err(RecoveryError::PoolFull) => salvage(0).await,
+                result => result,
+            }?;
+            report.entries = Some(entry_count);
+        } else {
+            // Another recovery may have replaced the list since this one began.
+            is_accepted =
+                recovery.accepts_lost_ranges() && acquired.loss_record == configuration.loss_record;
+            loss_list = release_pool(fabric, &recovery, acquired.loss_record, is_accepted).await?;
+        }
     }
     report.loss_epoch = recovery.get_salvage_epoch().0;
-    report.lost_ranges = lost_ranges.get_spans().iter().map(convert_span).collect();
+    report.first_export_epoch = loss_list.first_epoch;
+    report.lost_ranges = loss_list.merge_classes().get_spans().iter().map(convert_span).collect();
+    report.is_acceptance_deferred = options.accept_loss
+        && report.refusal.is_none()
+        && !is_accepted
+        && !report.lost_ranges.is_empty();
     Ok(report)
 }
 
 pub(crate) fn convert_span(Span { low, high }: &Span) -> KeyRange {
-    let mut high = high.clone();
-    // The span of a single key ends at that key and a zero byte, which can be too long for a request.
-    if high.len() > MAX_KEY_BYTES {
-        let last_index = high[..MAX_KEY_BYTES].iter().rposition(|&byte| byte < u8::MAX);
-        high.truncate(last_index.map_or(0, |index| index + 1));
-        last_index.inspect(|&index| high[index] += 1);
-    }
-    let end = if high.is_empty() { Bound::Unbounded } else { Bound::Excluded(high) };
+    let end = if high.is_empty() { Bound::Unbounded } else { Bound::Excluded(high.clone()) };
     KeyRange { start: Bound::Included(low.clone()), end }
 }
 
@@ -161,27 +190,37 @@ async fn read_loss_record(
     Ok(read_record(fabric, survivors.get_configuration(), read_node).await?)
 }
 
-/// Finishes a recovery that owns the pool. Returns the entry count, if it has rebuilt the tree, and
-/// the lost ranges. Without `records_loss` it needs fewer nodes, but only its log survives an interruption.
-async fn repair_pool(
+/// Lets sessions start again in a pool that needs no salvage, and returns the list of `record`. With `is_accepted`
+/// it frees that record.
+async fn release_pool(
+    fabric: &Fabric,
+    recovery: &Recovery,
+    record: Option<LossRecord>,
+    is_accepted: bool,
+) -> Result<LossList, RecoveryError> {
+    let stored = recovery.run_exclusively(async |it| read_loss_record(fabric, it).await).await?;
+    if is_accepted {
+        recovery
+            .run_exclusively(async |it| Tables::free_record(it, &stored.pointers).await)
+            .await?;
+    }
+    recovery.commit_progress(record.filter(|_| !is_accepted), true).await?;
+    Ok(stored.decode_list(|| None))
+}
+
+/// Rebuilds the tree of a pool that `recovery` owns, and lets sessions start again. Returns the entry count and the
+/// recorded list, which takes at most `max_record_nodes`.
+async fn salvage_pool(
     fabric: &Fabric,
     recovery: &Recovery,
     configuration: &Configuration,
     export: impl Fn(&[Entries]) -> Result<(), RecoveryError>,
-    accepts_loss: bool,
-    records_loss: bool,
-) -> Result<(Option<u64>, LostRanges), RecoveryError> {
-    if !configuration.needs_salvage() {
-        let record =
-            recovery.run_exclusively(async |it| read_loss_record(fabric, it).await).await?;
-        finish_recovery(recovery, configuration.loss_record, &record.pointers, accepts_loss)
-            .await?;
-        return Ok((None, record.decode_ranges()));
-    }
-
+    read_list_copy: impl Fn(&Configuration) -> Option<Vec<u8>>,
+    max_record_nodes: usize,
+) -> Result<(u64, LossList), RecoveryError> {
     tracing::info!("reading all surviving nodes");
     let nodes = recovery.run_exclusively(async |it| survey_pool(fabric, it, true).await).await?;
-    let survey = nodes.select_nodes(fabric)?;
+    let survey = nodes.select_nodes(fabric, || read_list_copy(configuration))?;
     export_entries(fabric, recovery, &survey, export).await?;
     let Survey {
         mut tables,
@@ -189,10 +228,14 @@ async fn repair_pool(
         uncontested,
         unlinked,
         old_record,
-        lost_ranges,
+        gap_count,
+        mut loss_list,
         entry_count,
         ..
     } = survey;
+    if configuration.loss_record.is_none() {
+        loss_list.first_epoch = configuration.salvage_epoch.0;
+    }
     let free_unlinked = async |survivors: &Survivors| {
         // The inner nodes prove that claimed leaves are linked, until the tables say so.
         tables.write_changes(survivors).await?;
@@ -200,23 +243,19 @@ async fn repair_pool(
     };
     run_step(fabric, recovery, free_unlinked).await?;
 
-    if accepts_loss {
-        log_lost_ranges(&lost_ranges);
-    }
-    let (mut record, mut record_pointers) = (None, Vec::new());
-    if records_loss {
-        tables.collect_free_nodes(configuration);
-        let images = encode_loss_record(&configuration.checksum_key, &mut tables, &lost_ranges)?;
-        let write_record = async |survivors: &Survivors| {
-            tables.write_changes(survivors).await?;
-            write_images(survivors, &images).await
-        };
-        run_step(fabric, recovery, write_record).await?;
-        record_pointers.extend(images.iter().map(|(pointer, _)| *pointer));
-        let range_count = lost_ranges.get_spans().len() as u64;
-        record =
-            images.first().map(|(head, _)| LossRecord { head_word: head.to_word(), range_count });
-    }
+    // The leaves for the gaps can also take the nodes of the old record.
+    let free_count = tables.collect_free_nodes(configuration);
+    let spare_count = (free_count + old_record.len()).saturating_sub(gap_count);
+    let has_room = !fabric.has_bug(SeededBug("no-room-for-loss-record"));
+    let max_record_nodes =
+        if has_room { max_record_nodes.min(free_count).min(spare_count) } else { 0 };
+    let (record, images, loss_list) =
+        encode_loss_record(&configuration.checksum_key, &mut tables, &loss_list, max_record_nodes)?;
+    let write_record = async |survivors: &Survivors| {
+        tables.write_changes(survivors).await?;
+        write_images(survivors, &images).await
+    };
+    run_step(fabric, recovery, write_record).await?;
     // Once the lost ranges have leaves, only the record tells them from empty ranges.
     let is_deferred = fabric.has_bug(SeededBug("record-loss-after-rebuild"));
     refresh_clock(fabric).await;
@@ -239,47 +278,27 @@ async fn repair_pool(
         children = builder.level;
     }
     refresh_clock(fabric).await;
-    finish_recovery(recovery, record, &record_pointers, accepts_loss).await?;
-    Ok((Some(entry_count), lost_ranges))
+    recovery.commit_progress(record, true).await?;
+    Ok((entry_count, loss_list))
 }
 
 async fn export_entries(
     fabric: &Fabric,
     recovery: &Recovery,
-    Survey { exported, gaps, .. }: &Survey,
+    Survey { exported, exported_ranges, .. }: &Survey,
     export: impl Fn(&[Entries]) -> Result<(), RecoveryError>,
 ) -> Result<(), RecoveryError> {
     for leaves in exported {
         if leaves.is_empty() || fabric.has_bug(SeededBug("salvage-without-export")) {
             return export(&[]);
         }
-        let read_values = async |it: &Survivors| ExportedValues::read(it, leaves, gaps).await;
+        let read_values =
+            async |it: &Survivors| ExportedValues::read(it, leaves, exported_ranges).await;
         let values = run_step(fabric, recovery, read_values).await?;
         fabric.count_event("salvage_exported");
         export(&values.split_layers())?;
     }
     Ok(())
-}
-
-/// Lets sessions start again. With `accepts_loss` it frees `record`, whose nodes are at `record_pointers`.
-async fn finish_recovery(
-    recovery: &Recovery,
-    record: Option<LossRecord>,
-    record_pointers: &[Pointer],
-    accepts_loss: bool,
-) -> Result<(), RecoveryError> {
-    if accepts_loss {
-        recovery.run_exclusively(async |it| Tables::free_record(it, record_pointers).await).await?;
-    }
-    recovery.commit_progress(record.filter(|_| !accepts_loss), true).await
-}
-
-/// The caller gets its report only after the pool has forgotten these ranges, and may fail in between.
-fn log_lost_ranges(lost_ranges: &LostRanges) {
-    for Span { low, high } in lost_ranges.get_spans() {
-        let (from, before) = (low.escape_ascii(), high.escape_ascii());
-        tracing::info!("giving up the keys from \"{from}\" before \"{before}\"");
-    }
 }
 
 /// Runs `work` under a new lease, after a computation of any duration.
@@ -300,19 +319,31 @@ async fn refresh_clock(fabric: &Fabric) {
     }
 }
 
-/// Allocates the nodes of a record, and returns their images, with the head first.
+type Images = Vec<(Pointer, Vec<u8>)>;
+
+/// Allocates at most `max_node_count` nodes for a record of `list`. Returns it with its images and with the list
+/// that it holds, which has more keys if `list` does not fit.
 fn encode_loss_record(
     checksum_key: &ChecksumKey,
     tables: &mut Tables,
-    lost_ranges: &LostRanges,
-) -> Result<Vec<(Pointer, Vec<u8>)>, RecoveryError> {
-    let (chunks, mut pointers) = (lost_ranges.encode_chunks(), Vec::new());
+    list: &LossList,
+    max_node_count: usize,
+) -> Result<(Option<LossRecord>, Images, LossList), RecoveryError> {
+    let Some(bytes) = list.encode_within(max_node_count * get_record_chunk_bytes()) else {
+        // The root is no node of a record, so readers take the head for lost, and with it every key.
+        let record = LossRecord { head_word: ROOT.to_word(), range_count: 1 };
+        return Ok((Some(record), Images::new(), LossList::create_total()));
+    };
+    let (chunks, mut pointers) = (Vec::from_iter(bytes.chunks(get_record_chunk_bytes())), vec![]);
     for _ in &chunks {
         let pointer = tables.claim_node()?;
         tables.mark_linked(pointer);
         pointers.push(pointer);
     }
-    Ok(encode_record_nodes(checksum_key, &pointers, &chunks))
+    let list = LossList::decode(&bytes);
+    let range_count = list.merge_classes().get_spans().len() as u64;
+    let record = pointers.first().map(|head| LossRecord { head_word: head.to_word(), range_count });
+    Ok((record, encode_record_nodes(checksum_key, &pointers, &chunks), list))
 }
 
 async fn write_images(
@@ -327,6 +358,8 @@ async fn write_images(
 mod tests {
     use super::*;
     use crate::key::join_key;
+    use crate::lost_ranges::{LostRanges, create_key_span};
+    use crate::request::MAX_KEY_BYTES;
 
     #[test]
     fn the_range_of_a_lost_key_of_the_largest_length_ends_at_the_next_valid_key() {
@@ -336,7 +369,8 @@ mod tests {
             (&[], u8::MAX, None),
         ] {
             let low = join_key(prefix, &vec![filler; MAX_KEY_BYTES - prefix.len()]);
-            let range = convert_span(&Span { high: join_key(&low, &[0]), low });
+            let ranges = LostRanges::from_spans(vec![create_key_span(&low)]);
+            let range = convert_span(&ranges.get_spans()[0]);
             let end = expected_end.map_or(Bound::Unbounded, |key| Bound::Excluded(key.into()));
             assert_eq!(range.end, end);
         }

@@ -36,7 +36,7 @@ pub(super) struct Leaf {
     pub(super) span: Span,
     pub(super) left: Option<Pointer>,
     pub(super) is_frozen: bool,
-    /// The key and the nodes of each overflow value. Once the leaf is selected, only those that are lost.
+    /// The key and the nodes of each overflow value and envelope. Once the leaf is selected, only those that are lost.
     pub(super) references: Vec<(Bytes, Vec<Pointer>)>,
     pub(super) entry_count: u32,
     pub(super) state: NodeState,

@@ -18,8 +18,7 @@ use super::tables::Tables;
 use crate::format::image::Image;
 use crate::format::node::ROOT;
 use crate::format::overflow;
-use crate::key::join_key;
-use crate::lost_ranges::{LostRanges, StoredRecord};
+use crate::lost_ranges::{LossList, LostRanges, StoredRecord, create_key_span};
 use crate::request::{Bytes, Span};
 
 /// The number of allocation groups, of 1 MiB each, that are read at a time.
@@ -60,14 +59,16 @@ pub(super) struct Survey {
     pub(super) leaves: Vec<Leaf>,
     /// Those whose range is lost. Until that is recorded, only their claims tell it to another run.
     pub(super) uncontested: Vec<Pointer>,
-    /// The ranges between `leaves`.
-    pub(super) gaps: LostRanges,
-    /// The discarded leaves that may have entries in `gaps`, in batches.
+    /// The number of ranges between `leaves`.
+    pub(super) gap_count: usize,
+    /// Those ranges, and the keys whose intents are removed.
+    pub(super) exported_ranges: LostRanges,
+    /// The leaves that may have entries in `exported_ranges`, in batches.
     pub(super) exported: Vec<Vec<Pointer>>,
     /// The allocated nodes that do not stay.
     pub(super) unlinked: Vec<Pointer>,
     pub(super) old_record: Vec<Pointer>,
-    pub(super) lost_ranges: LostRanges,
+    pub(super) loss_list: LossList,
     pub(super) entry_count: u64,
 }
 
@@ -174,14 +175,18 @@ impl ValidNodes {
 }
 
 impl PoolContents {
-    /// Decides which nodes stay, and which ranges are lost.
-    pub(super) fn select_nodes(self, fabric: &Fabric) -> Result<Survey, RecoveryError> {
+    /// Decides which nodes stay, and which ranges are lost. `read_list_copy` replaces a lost record.
+    pub(super) fn select_nodes(
+        self,
+        fabric: &Fabric,
+        read_list_copy: impl FnOnce() -> Option<Vec<u8>>,
+    ) -> Result<Survey, RecoveryError> {
         let ValidNodes { leaves, posted_leaves, overflow_nodes, intents } =
             ValidNodes::from_groups(self.groups);
         let Selection { current: mut leaves, uncontested, discarded } =
             select_leaves(leaves, &posted_leaves, &self.unrevoked_leases, |it| fabric.has_bug(it));
-        let mut lost_spans = self.old_record.decode_ranges().get_spans().to_vec();
-        lost_spans.extend(uncontested.iter().map(|leaf| leaf.span.clone()));
+        let mut loss_list = self.old_record.decode_list(read_list_copy);
+        loss_list.add_current(uncontested.iter().map(|leaf| leaf.span.clone()).collect());
         let uncontested_pointers = Vec::from_iter(uncontested.iter().map(|it| it.child.pointer));
         leaves.extend(uncontested);
         sort_leaves(&mut leaves);
@@ -189,44 +194,52 @@ impl PoolContents {
             let [first, second] = [a, b].map(|leaf| leaf.child.pointer.node.0);
             return Err(RecoveryError::OverlappingNodes { first, second });
         }
-        let gaps = (0..=leaves.len()).filter_map(|index| find_gap(&leaves, index));
-        let gaps = LostRanges::from_spans(gaps.collect());
-        lost_spans.extend_from_slice(gaps.get_spans());
+        let gaps = Vec::from_iter((0..=leaves.len()).filter_map(|index| find_gap(&leaves, index)));
+        let (gap_count, mut emptied_spans) = (gaps.len(), gaps.clone());
 
         let (mut tables, old_record) = (Tables::new(self.tables), self.old_record.pointers);
         let mut kept: FxHashSet<_> = old_record.iter().copied().chain([ROOT]).collect();
-        let mut entry_count = 0;
-        for leaf in &mut leaves {
+        let has_lost_node =
+            |pointers: &[Pointer]| pointers.iter().any(|it| !overflow_nodes.contains(it));
+        for leaf in &leaves {
             kept.insert(leaf.child.pointer);
-            leaf.references.retain(|(key, pointers)| {
-                let is_lost = pointers.iter().any(|it| !overflow_nodes.contains(it));
-                match is_lost {
-                    true => lost_spans.push(Span { low: key.clone(), high: join_key(key, &[0]) }),
+            for (key, pointers) in &leaf.references {
+                match has_lost_node(pointers) {
+                    true => emptied_spans.push(create_key_span(key)),
                     false => kept.extend(pointers),
                 }
-                is_lost
-            });
+            }
+        }
+        loss_list.add_emptied(emptied_spans);
+        let unknown_keys = intents.list_lost_keys(fabric, &kept, &mut loss_list);
+        let mut entry_count = 0;
+        for leaf in &mut leaves {
+            leaf.references
+                .retain(|(key, nodes)| has_lost_node(nodes) || unknown_keys.contains(key));
+            leaf.references.iter().flat_map(|it| &it.1).for_each(|node| _ = kept.remove(node));
             entry_count += u64::from(leaf.entry_count) - leaf.references.len() as u64;
         }
-        let lost_ranges = LostRanges::from_spans(lost_spans);
-        let mut lost_spans = intents.list_lost_spans(&kept, &lost_ranges);
-        lost_spans.iter().for_each(|_| fabric.count_event("intent_without_anchor_listed"));
-        lost_spans.extend_from_slice(lost_ranges.get_spans());
         let unlinked = tables.list_allocated().filter(|it| !kept.contains(it)).collect();
         uncontested_pointers.iter().for_each(|pointer| _ = kept.remove(pointer));
         kept.into_iter().for_each(|pointer| tables.mark_linked(pointer));
         // After an interruption, the leaves that have contested one may be erased.
         discarded.iter().for_each(|leaf| tables.mark_unproven(leaf.child.pointer));
+        let gaps = LostRanges::from_spans(gaps);
+        let has_unknown_key =
+            |leaf: &&Leaf| leaf.references.iter().any(|(key, _)| unknown_keys.contains(key));
         let exported = discarded.iter().filter(|it| !gaps.find_overlapping(&it.span).is_empty());
+        let exported = split_batches(exported.chain(leaves.iter().filter(has_unknown_key)));
+        let unknown_spans = unknown_keys.iter().map(|key| create_key_span(key)).collect();
         Ok(Survey {
             tables,
             leaves,
             uncontested: uncontested_pointers,
-            exported: split_batches(exported),
-            gaps,
+            gap_count,
+            exported_ranges: gaps.unite(&LostRanges::from_spans(unknown_spans)),
+            exported,
             unlinked,
             old_record,
-            lost_ranges: LostRanges::from_spans(lost_spans),
+            loss_list,
             entry_count,
         })
     }

@@ -1,10 +1,12 @@
 //! Copies the entries of a pool to a dump.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Bound;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use farleaf_tree::{Bytes, KeyRange, PoolHistory};
 use serde::Serialize;
@@ -70,7 +72,8 @@ pub enum DumpRefusal {
 /// The pool may be in use. The dump is a [snapshot](crate::Snapshot) of one moment during the call, and starts
 /// again if a memory server loses that. The file appears, readable by its owner only, once it is complete and synced. After
 /// a failure, an existing file at `path` is unchanged, unless only the sync of its directory has failed.
-/// It replaces only a dump of the same pool that is newer than its last loss of data.
+/// It replaces only a dump of the same pool that is newer than its last loss of data. Once a loss is repaired from
+/// a dump and accepted, it also takes the name of an earlier dump, which it keeps as `PATH.before-loss-EPOCH`.
 /// With `O_TMPFILE` and `/proc`, an incomplete file has no name, so even a killed process leaves none behind.
 ///
 /// ```
@@ -121,8 +124,8 @@ pub fn dump_with_options(
     let target_path = resolve_target(path).map_err(describe_failure)?;
     let source = DumpSource::open(options, dump_options)?;
     let check_target = || match dump_options.overwrite {
-        true => Ok(()),
-        false => check_replacement(path, &source.origin),
+        true => Ok(false),
+        false => check_replacement(path, &source),
     };
     check_target()?;
     let mut restart_count = 0;
@@ -146,7 +149,9 @@ pub fn dump_with_options(
     file.as_file().sync_all().map_err(describe_failure)?;
     check_cancellation()?;
     // Another file may have taken the name meanwhile.
-    check_target()?;
+    if check_target()? {
+        keep_earlier_dump(&target_path, source.origin.loss_epoch)?;
+    }
     file.commit().map_err(describe_failure)?;
     report_progress(size);
     Ok(size)
@@ -186,22 +191,36 @@ pub(super) fn write_export<'a>(
     write_file().map_err(|error| describe_file_error(path, error))
 }
 
-/// Fails unless `path` is absent, is empty, or is a dump that one with `origin` supersedes.
-fn check_replacement(path: &Path, origin: &DumpOrigin) -> Result<(), AdminError> {
+/// Fails unless a dump of `source` may take the name `path`. Returns whether the file there must be kept.
+fn check_replacement(path: &Path, source: &DumpSource) -> Result<bool, AdminError> {
+    let origin = &source.origin;
     let file = match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
         file => file.map_err(|error| describe_file_error(path, error))?,
     };
     let refusal = match DumpReader::new(&file).map(|reader| reader.origin) {
         Ok(Some(old)) if old.pool_id != origin.pool_id => DumpRefusal::OtherPool,
-        Ok(Some(old)) if old.loss_epoch != origin.loss_epoch => DumpRefusal::PrecedesLoss,
-        Ok(Some(_)) => return Ok(()),
+        Ok(Some(old)) if old.loss_epoch == origin.loss_epoch => return Ok(false),
+        Ok(Some(_)) if source.is_repaired => return Ok(true),
+        Ok(Some(_)) => DumpRefusal::PrecedesLoss,
         Ok(None) => DumpRefusal::UnknownPool,
         Err(DumpFileError::Io(error)) => return Err(describe_file_error(path, error)),
-        Err(_) if file.metadata().is_ok_and(|it| it.len() == 0) => return Ok(()),
+        Err(_) if file.metadata().is_ok_and(|it| it.len() == 0) => return Ok(false),
         Err(_) => DumpRefusal::NotDump,
     };
     Err(AdminError::DumpRefused { path: path.to_owned(), refusal })
+}
+
+/// Gives the dump at `path` a second name, since it may have keys that the repair has not restored.
+fn keep_earlier_dump(path: &Path, loss_epoch: u64) -> Result<(), AdminError> {
+    let kept_path = path.with_added_extension(format!("before-loss-{loss_epoch}"));
+    let get_identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    // An interrupted dump may have created the link.
+    if get_identity(&kept_path) != get_identity(path) {
+        fs::hard_link(path, &kept_path).map_err(|error| describe_file_error(&kept_path, error))?;
+    }
+    tracing::warn!("the dump from before the loss is kept as {}", kept_path.display());
+    Ok(())
 }
 
 /// A pool that is being dumped.
@@ -211,6 +230,8 @@ struct DumpSource<'a> {
     dump_options: DumpOptions,
     origin: DumpOrigin,
     lost_ranges: Vec<KeyRange>,
+    /// Whether the last loss is repaired from a complete dump, and accepted.
+    is_repaired: bool,
 }
 
 impl<'a> DumpSource<'a> {
@@ -227,8 +248,11 @@ impl<'a> DumpSource<'a> {
             tracing::warn!("the dump leaves out {} lost key ranges", lost_ranges.len());
         }
         let node_bytes = estimate_status(options)?.used_bytes / 2;
-        let origin = DumpOrigin { pool_id, loss_epoch, node_bytes, is_partial };
-        Ok(Self { options, client, dump_options, origin, lost_ranges })
+        let origin = DumpOrigin { pool_id, loss_epoch, node_bytes, is_partial, time_us: 0 };
+        let repair = restore.get_repair();
+        let is_repaired =
+            !is_partial && repair.is_complete && repair.loss_epoch == loss_epoch as u32;
+        Ok(Self { options, client, dump_options, origin, lost_ranges, is_repaired })
     }
 
     fn write_dump(
@@ -243,7 +267,9 @@ impl<'a> DumpSource<'a> {
             Error::SnapshotEnded(_) => AdminError::Snapshot(error),
             _ => AdminError::Scan(error),
         };
-        let mut writer = DumpWriter::new(output, self.dump_options.version, &self.origin)
+        let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        let origin = DumpOrigin { time_us: time_us as u64, ..self.origin };
+        let mut writer = DumpWriter::new(output, self.dump_options.version, &origin)
             .map_err(describe_failure)?;
         for range in list_gaps(&self.lost_ranges) {
             let mut scan = match &snapshot {

@@ -14,6 +14,8 @@ const MAGIC: [u8; 12] = *b"FARLEAF-DUMP";
 const PREAMBLE_BYTES: u64 = 16;
 /// From version 3 on, the four words of a [`DumpOrigin`] and their checksum follow the preamble.
 const ORIGIN_BYTES: usize = 32;
+/// The time shares a word with the flags. Release 0.6.0 writes zeros there, and ignores them.
+const TIME_SHIFT: u32 = 8;
 /// Payload length and entry count, 4 bytes each.
 const BLOCK_HEADER_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 8;
@@ -71,11 +73,14 @@ pub(super) struct DumpOrigin {
     pub(super) node_bytes: u64,
     /// Whether the dump covers only some key ranges.
     pub(super) is_partial: bool,
+    /// The microseconds since 1970 at which its entries were current, or 0 if that is unknown.
+    pub(super) time_us: u64,
 }
 
 impl DumpOrigin {
     fn encode(&self) -> Vec<u8> {
-        let words = [self.pool_id, self.loss_epoch, self.node_bytes, self.is_partial.into()];
+        let flags = self.time_us << TIME_SHIFT | u64::from(self.is_partial);
+        let words = [self.pool_id, self.loss_epoch, self.node_bytes, flags];
         words.map(u64::to_le_bytes).concat()
     }
 
@@ -88,7 +93,8 @@ impl DumpOrigin {
             let reason = "the checksum of the header does not match";
             return Err(DumpFileError::Damaged { offset: 0, reason });
         }
-        Ok(Self { pool_id, loss_epoch, node_bytes, is_partial: flags & 1 == 1 })
+        let (is_partial, time_us) = (flags & 1 == 1, flags >> TIME_SHIFT);
+        Ok(Self { pool_id, loss_epoch, node_bytes, is_partial, time_us })
     }
 }
 
@@ -338,6 +344,7 @@ mod tests {
         loss_epoch: 9,
         node_bytes: 4096,
         is_partial: true,
+        time_us: 0,
     };
 
     const VERSION_3_FILE: &[u8] = b"FARLEAF-DUMP\x03\0\0\0\

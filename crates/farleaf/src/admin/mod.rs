@@ -15,11 +15,13 @@ mod dump;
 mod dump_format;
 mod dump_target;
 mod export;
+mod loss_list_file;
+mod recover;
+mod repair;
 mod restore;
 mod restore_plan;
 mod restore_target;
 
-use std::cell::Cell;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -39,6 +41,7 @@ pub use self::dump::{
     DumpOptions, DumpRefusal, DumpSize, dump, dump_cancellable, dump_to_writer, dump_with_options,
 };
 pub use self::dump_format::{DumpFileError, DumpVersion};
+pub use self::recover::{recover_pool, recover_pool_with_directory};
 pub use self::restore::{RestoreProgress, restore, restore_from_reader, restore_with_options};
 pub use self::restore_target::{LossReport, RestoreOptions, RestoreRefusal, abandon_restore};
 use crate::options::validate_address;
@@ -98,6 +101,12 @@ pub enum AdminError {
         "the restore is incomplete, because another one has taken the pool over or abandoned it"
     )]
     Superseded,
+    /// A recovery has found a loss during the restore.
+    #[error(
+        "the restore is incomplete, because the pool has lost data meanwhile. Run `farleaf recover`, and \
+         repeat it"
+    )]
+    LossDuringRestore,
     /// A dump could not read the pool.
     #[error("no dump was written, because the scan failed: {0}")]
     Scan(Error),
@@ -261,47 +270,6 @@ pub fn replace_server(
     validate_address(new_address)?;
     run_on_fabric(options, async |fabric, addresses| {
         farleaf_membership::replace_server(fabric, addresses, old_address, new_address).await
-    })
-}
-
-/// Makes a stopped pool serve again from its surviving copies, and reports the key ranges that have
-/// none. Requests for those fail with [`Error::DataLost`] until a call accepts the loss. A pool that
-/// has all of its members and shards is not changed.
-///
-/// If shards then have no room for a backup, it readmits the evicted servers that answer, or removes empty shards.
-///
-/// Entries of those ranges that have a copy which may be out of date are moved to dump files in the current
-/// directory, which [`RecoveryReport::export_files`] lists.
-pub fn recover_pool(
-    options: &Options,
-    recovery_options: RecoveryOptions,
-) -> Result<RecoveryReport, AdminError> {
-    recover_pool_with_directory(options, recovery_options, Path::new("."))
-}
-
-/// As [`recover_pool`], with the dump files in `export_directory`.
-pub fn recover_pool_with_directory(
-    options: &Options,
-    recovery_options: RecoveryOptions,
-    export_directory: &Path,
-) -> Result<RecoveryReport, AdminError> {
-    let export_files = Cell::default();
-    let export = |configuration: &farleaf_membership::Configuration, layers: &[_]| {
-        let (pool_id, loss_epoch) = (configuration.pool_id, configuration.salvage_epoch.0);
-        let result = export::write_layers(export_directory, pool_id, loss_epoch, layers);
-        result.map(|paths| export_files.set(paths)).map_err(|error| error.to_string())
-    };
-    run_on_fabric(options, async |fabric, addresses| {
-        let mut report =
-            farleaf_tree::recover_pool(fabric, addresses, recovery_options, export).await?;
-        report.export_files = export_files.take();
-        // The pool serves again, so the caller needs the report in any case.
-        if report.refusal.is_none()
-            && let Err(error) = farleaf_membership::restore_backups(fabric, addresses).await
-        {
-            tracing::warn!(%error, "the pool is recovered, and some shards may have no backup");
-        }
-        Ok::<_, RecoveryError>(report)
     })
 }
 

@@ -27,7 +27,7 @@ const MAX_USUAL_GROWTH: f64 = 1.33;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum RestoreProgress {
-    /// The file is being checked, and the pool is unchanged.
+    /// The file is being checked, and no entry has changed.
     Verifying { byte_count: u64, total_byte_count: u64 },
     /// The entries are being stored.
     Loading { entry_count: u64, total_entry_count: u64 },
@@ -35,9 +35,9 @@ pub enum RestoreProgress {
 
 /// Stores the entries of the dump at `path` in a pool that has never been written to.
 ///
-/// It verifies the whole file first, so a truncated or damaged file changes nothing. Other clients
-/// fail with [`Cause::Restoring`](crate::Cause::Restoring) until the last entry is stored, so an
-/// interrupted restore can be repeated. It loads two ranges per thread of `options`. If the pool
+/// It verifies the whole file first, so a truncated or damaged file changes no entry. Other clients
+/// fail with [`Cause::Restoring`](crate::Cause::Restoring) from its start until a restore has stored its last entry
+/// or [is abandoned](super::abandon_restore), so a failed restore can be repeated. It loads two ranges per thread of `options`. If the pool
 /// has little room, it fills the leaves completely, and may use one range and one thread.
 pub fn restore(
     options: &Options,
@@ -48,7 +48,7 @@ pub fn restore(
 }
 
 /// As [`restore`], with `restore_options` for a pool that is in use. The result counts the entries
-/// that those select.
+/// that it has stored.
 pub fn restore_with_options(
     options: &Options,
     path: &Path,
@@ -61,7 +61,8 @@ pub fn restore_with_options(
     let file = &file.map_err(|error| describe_file_error(path, error))?;
     let reader = DumpReader::new(file).map_err(describe_failure)?;
     // A pool that cannot be used is reported before the whole file is read.
-    let mut target = RestoreTarget::inspect(options, restore_options, reader.origin)?;
+    let mut target = RestoreTarget::open(options, restore_options)?;
+    target.admit_source(reader.origin)?;
     let (blocks, size) =
         verify_file(file, reader, &target, &mut report_progress).map_err(describe_failure)?;
     target.begin_restore()?;
@@ -74,8 +75,7 @@ pub fn restore_with_options(
         entry_count += block_entry_count;
         report_progress(RestoreProgress::Loading { entry_count, total_entry_count });
     })?;
-    target.finish_restore()?;
-    Ok(size)
+    Ok(DumpSize { entry_count: target.finish_restore(size.entry_count)?, ..size })
 }
 
 /// As [`restore_with_options`], from a stream, on one thread.
@@ -88,8 +88,10 @@ pub fn restore_from_reader(
     restore_options: &RestoreOptions,
     mut report_progress: impl FnMut(DumpSize),
 ) -> Result<DumpSize, AdminError> {
+    // The first byte of a stream can take long to arrive.
+    let mut target = RestoreTarget::open(options, restore_options)?;
     let mut reader = DumpReader::new(input).map_err(AdminError::Input)?;
-    let mut target = RestoreTarget::inspect(options, restore_options, reader.origin)?;
+    target.admit_source(reader.origin)?;
     let mut first_blocks = Vec::new();
     while first_blocks.len() < 2
         && let Some(entries) =
@@ -123,8 +125,8 @@ pub fn restore_from_reader(
     block_on(loader.wait_for_chunk()).map_err(describe_load_error)?;
     drop(loader);
     drop(client);
-    target.finish_restore()?;
-    Ok(DumpSize { byte_count: reader.position.offset, ..size })
+    let entry_count = target.finish_restore(size.entry_count)?;
+    Ok(DumpSize { entry_count, byte_count: reader.position.offset })
 }
 
 fn describe_load_error(failure: BulkLoadError) -> AdminError {

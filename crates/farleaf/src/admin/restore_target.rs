@@ -5,23 +5,33 @@
 //! which it excludes the other clients until it ends, or in lost ranges.
 
 use std::io;
+use std::num::NonZeroU32;
 
-use farleaf_membership::{RestorePhase, RestoreState, swap_restore_state};
+use farleaf_membership::{Repair, RestorePhase, RestoreState, swap_restore_state};
 use farleaf_tree::{KeyRange, KeyRangeSet, PoolHistory, RecoveryReport};
+use futures::{StreamExt, TryStreamExt, stream};
+use futures_lite::future::block_on;
 
 use super::dump_format::DumpOrigin;
+use super::repair::RepairPlan;
 use super::{
     AdminError, connect_for_bulk_transfer, read_pool_history, retry_until_timeout, run_on_fabric,
 };
-use crate::{ConnectError, Options};
+use crate::{Client, ConnectError, Error, Options};
+
+/// The number of ranges that are deleted or counted at a time.
+const RANGE_CONCURRENCY: usize = 32;
 
 /// What a restore may change in a pool that has been written to.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
-    /// Restore only the keys in these lost ranges. Without `overwrite`, existing keys keep their values.
+    /// Restore only the keys in these lost ranges. By default their loss must not be accepted yet, and the file
+    /// must not be older than one that has filled them.
     pub ranges: Option<LossReport>,
     /// Replace existing values and bring deleted keys back, also while other clients use the pool.
     pub overwrite: bool,
+    /// With `ranges`, store the absent keys, even if they have been deleted since the file was written.
+    pub fill_absent: bool,
 }
 
 /// The ranges that a recovery has listed as lost.
@@ -51,6 +61,11 @@ pub enum RestoreRefusal {
          --overwrite to replace newer values and bring deleted keys back"
     )]
     PoolWritten,
+    #[error(
+        "a restore of the whole pool is unfinished. Run `farleaf recover --accept-loss`, and repeat that \
+         restore without --ranges"
+    )]
+    PoolRestoring,
     #[error("the report lists no lost range. Use one that was saved before or by --accept-loss")]
     NoRanges,
     #[error("the report of the lost ranges is that of another pool")]
@@ -59,8 +74,21 @@ pub enum RestoreRefusal {
     ReportOfUnknownPool,
     #[error("the report does not list the ranges of the pool's last loss. {OVERWRITE_ADVICE}")]
     StaleReport,
-    #[error("these ranges were restored already, and have been usable since. {OVERWRITE_ADVICE}")]
-    AlreadyRepaired,
+    #[error(
+        "the loss is accepted, so clients may have deleted keys in these ranges. {FILL_ADVICE}"
+    )]
+    AlreadyAccepted,
+    #[error("lost ranges of this pool have been filled from a newer dump. {FILL_ADVICE}")]
+    OlderDump,
+    #[error(
+        "lost ranges of this pool have been filled from a dump, and this file does not tell the age \
+         of its entries. {FILL_ADVICE}"
+    )]
+    UnknownAge,
+    #[error(
+        "the lost ranges include surviving entries, so only one complete dump can fill them. {FILL_ADVICE}"
+    )]
+    MixedRanges,
     #[error("the dump is that of another pool. {OVERWRITE_ADVICE}")]
     DumpOfOtherPool,
     #[error("the dump was taken after the loss. {OVERWRITE_ADVICE}")]
@@ -69,80 +97,136 @@ pub enum RestoreRefusal {
 
 const OVERWRITE_ADVICE: &str =
     "To restore the listed ranges anyway, and replace any newer values in them, pass --overwrite";
+const FILL_ADVICE: &str =
+    "To store its absent keys anyway, including those that were deleted later, pass --fill-absent";
 
-/// Lets a pool serve the entries that an interrupted restore has stored. Returns whether there was one.
+/// Gives up an interrupted restore, so that the pool can serve the entries that it has stored. Returns whether
+/// there was one.
 pub fn abandon_restore(options: &Options) -> Result<bool, AdminError> {
-    let mut target = RestoreTarget::connect(options)?;
-    let is_restoring = target.history.restore.phase != RestorePhase::Idle;
-    target.set_phase(RestorePhase::Idle)?;
-    Ok(is_restoring)
+    let mut target = RestoreTarget::connect(options, &RestoreOptions::default())?;
+    let old_state = target.history.restore;
+    let mut state = RestoreState { phase: RestorePhase::Idle, ..old_state };
+    if let repair @ Repair { owner: Some(_), .. } = state.get_repair() {
+        state = state.with_repair(Repair { owner: None, ..repair });
+    }
+    target.set_state(state)?;
+    Ok(state != old_state)
 }
 
 /// The pool that a restore writes to.
 pub(super) struct RestoreTarget {
     /// The options of the clients of the restore.
     pub(super) options: Options,
+    restore_options: RestoreOptions,
     history: PoolHistory,
-    ranges: Option<KeyRangeSet>,
-    overwrites: bool,
-    /// Whether the restore fills the ranges of the last loss from a complete dump.
-    finishes_repair: bool,
+    repair: Option<RepairPlan>,
+    /// The number of entries in the ranges of `repair` before its load, if they keep their values.
+    kept_entry_count: Option<u64>,
 }
 
 impl RestoreTarget {
-    fn connect(options: &Options) -> Result<Self, AdminError> {
+    fn connect(options: &Options, restore_options: &RestoreOptions) -> Result<Self, AdminError> {
         // A client reports an unusable pool within the timeout of `options`.
         drop(connect_for_bulk_transfer(options.clone().with_threads(1))?);
         let (options, history) = (options.clone(), read_pool_history(options)?);
-        Ok(Self { options, history, ranges: None, overwrites: false, finishes_repair: false })
+        let restore_options = restore_options.clone();
+        Ok(Self { options, restore_options, history, repair: None, kept_entry_count: None })
+    }
+
+    /// Connects, and takes exclusive use of a new pool at once. Until a restore has finished, its clients would read
+    /// every key as absent, so it stays closed after a failure too.
+    pub(super) fn open(
+        options: &Options,
+        restore_options: &RestoreOptions,
+    ) -> Result<Self, AdminError> {
+        let mut target = Self::connect(options, restore_options)?;
+        let PoolHistory { is_written, restore, .. } = target.history;
+        if restore_options.ranges.is_none() && !is_written && restore.phase == RestorePhase::Idle {
+            target.claim_pool()?;
+        }
+        Ok(target)
     }
 
     /// Checks that the pool may take a dump with `origin`, and changes nothing.
-    pub(super) fn inspect(
-        options: &Options,
-        RestoreOptions { ranges, overwrite }: &RestoreOptions,
-        origin: Option<DumpOrigin>,
-    ) -> Result<Self, AdminError> {
-        let is_dump_partial = origin.is_some_and(|it| it.is_partial);
-        let mut target = Self { overwrites: *overwrite, ..Self::connect(options)? };
-        if let Some(report) = ranges {
-            check_repair(&target.history, report, origin, *overwrite)?;
-            target.finishes_repair =
-                !is_dump_partial && report.loss_epoch == target.history.loss_epoch;
-            target.ranges = Some(KeyRangeSet::new(&report.lost_ranges));
-        } else if !overwrite && has_client_writes(&target.history) {
+    pub(super) fn admit_source(&mut self, origin: Option<DumpOrigin>) -> Result<(), AdminError> {
+        if let Some(report) = &self.restore_options.ranges {
+            let plan = RepairPlan::new(&self.history, report, origin, &self.restore_options)?;
+            self.options.engine.restore.keeps_existing_values = plan.keeps_existing_values;
+            self.repair = Some(plan);
+        } else if !self.restore_options.overwrite && has_client_writes(&self.history) {
             return Err(RestoreRefusal::PoolWritten.into());
-        } else if is_dump_partial {
+        } else if origin.is_some_and(|it| it.is_partial) {
             tracing::warn!("the dump covers only a part of the key ranges of its pool");
         }
-        let access = &mut target.options.engine.restore;
-        access.enters_lost_ranges = ranges.is_some();
-        access.keeps_existing_values = ranges.is_some() && !overwrite;
-        Ok(target)
+        Ok(())
     }
 
     #[inline]
     pub(super) fn selects_key(&self, key: &[u8]) -> bool {
-        self.ranges.as_ref().is_none_or(|ranges| ranges.contains_key(key))
+        self.repair.as_ref().is_none_or(|plan| plan.stored_ranges.contains_key(key))
+    }
+
+    /// Takes over from an interrupted restore, and removes the entries that this one replaces.
+    pub(super) fn begin_restore(&mut self) -> Result<(), AdminError> {
+        let is_idle = self.history.restore.phase == RestorePhase::Idle;
+        if self.repair.is_some() {
+            self.begin_repair()
+        } else if is_idle || self.options.engine.restore.owner.is_some() {
+            Ok(())
+        } else {
+            self.claim_pool()
+        }
+    }
+
+    fn begin_repair(&mut self) -> Result<(), AdminError> {
+        let running = self.repair.as_ref().expect("the caller has a plan").running;
+        if !self.history.lost_ranges.is_empty() {
+            let owner = NonZeroU32::new(generate_owner()? as u32 % Repair::MAX_OWNER + 1);
+            self.set_state(self.history.restore.with_repair(Repair { owner, ..running }))?;
+            let access = &mut self.options.engine.restore;
+            (access.repair_owner, access.enters_lost_ranges) = (owner, true);
+        }
+        let plan = self.repair.as_ref().expect("the caller has a plan");
+        self.sum_over_ranges(&plan.cleared_ranges, async |it, range| it.bulk_delete(range).await)?;
+        self.kept_entry_count = self.count_kept_entries()?;
+        Ok(())
+    }
+
+    /// Counts the entries in the ranges of a repair that keeps existing values.
+    fn count_kept_entries(&self) -> Result<Option<u64>, AdminError> {
+        let plan = self.repair.as_ref().filter(|plan| plan.keeps_existing_values);
+        let count_entries = async |client: &Client, range| client.count(range).await;
+        plan.map(|plan| self.sum_over_ranges(&plan.stored_ranges, count_entries)).transpose()
+    }
+
+    fn sum_over_ranges(
+        &self,
+        ranges: &KeyRangeSet,
+        operation: impl AsyncFn(&Client, KeyRange) -> Result<u64, Error>,
+    ) -> Result<u64, AdminError> {
+        let client = connect_for_bulk_transfer(self.options.clone())?;
+        let calls = stream::iter(ranges.list_ranges()).map(|it| operation(client.as_async(), it));
+        let counts = calls.buffer_unordered(RANGE_CONCURRENCY);
+        block_on(counts.try_fold(0, async |sum, count| Ok(sum + count))).map_err(AdminError::Load)
     }
 
     /// Takes exclusive use of a new pool, or of one whose restore was interrupted.
-    pub(super) fn begin_restore(&mut self) -> Result<(), AdminError> {
-        let phase = self.history.restore.phase;
-        if self.ranges.is_some() || self.overwrites && phase == RestorePhase::Idle {
-            return Ok(());
-        }
-        let owner = getrandom::u64().map_err(|error| ConnectError::Io(io::Error::from(error)))?;
+    fn claim_pool(&mut self) -> Result<(), AdminError> {
+        let (phase, owner) = (self.history.restore.phase, generate_owner()?);
         self.options.engine.restore.owner = Some(owner);
         if matches!(phase, RestorePhase::Loading { .. }) {
             self.set_phase(RestorePhase::Loading { owner })?;
-            return if self.overwrites { Ok(()) } else { self.delete_restored_entries() };
+            return if self.restore_options.overwrite {
+                Ok(())
+            } else {
+                self.delete_restored_entries()
+            };
         }
-        // Only the new epoch stops the other clients, so they may have written since `inspect`.
+        // Only the new epoch stops the other clients, so they may have written since `connect`.
         self.set_phase(RestorePhase::Claimed { owner })?;
         if !read_pool_history(&self.options)?.is_written {
             self.set_phase(RestorePhase::Loading { owner })
-        } else if self.overwrites {
+        } else if self.restore_options.overwrite {
             Ok(())
         } else {
             self.set_phase(RestorePhase::Idle)?;
@@ -156,16 +240,21 @@ impl RestoreTarget {
         client.bulk_delete(..).map(drop).map_err(AdminError::Load)
     }
 
-    /// Opens a new pool to all clients, or records that the lost ranges are restored.
-    pub(super) fn finish_restore(&mut self) -> Result<(), AdminError> {
-        let mut state = self.history.restore;
-        if self.ranges.is_none() {
-            state.finished_owner = state.phase.get_owner().or(state.finished_owner);
-            state.phase = RestorePhase::Idle;
-        } else if self.finishes_repair {
-            state.repaired_epoch.0 = self.history.loss_epoch;
+    /// Opens a new pool to all clients, or records that the lost ranges are restored. Returns how many of the
+    /// `selected_count` entries were stored.
+    pub(super) fn finish_restore(&mut self, selected_count: u64) -> Result<u64, AdminError> {
+        let counts = self.count_kept_entries()?.zip(self.kept_entry_count);
+        if read_pool_history(&self.options)?.loss_epoch != self.history.loss_epoch {
+            return Err(AdminError::LossDuringRestore);
         }
-        self.set_state(state)
+        let state = self.history.restore;
+        self.set_state(match (&self.repair, state.phase.get_owner()) {
+            (Some(plan), _) => state.with_repair(plan.finished),
+            (None, None) => state,
+            (None, finished_owner) => RestoreState { finished_owner, ..RestoreState::default() },
+        })?;
+        let added_count = counts.map(|(after, before)| after.saturating_sub(before));
+        Ok(added_count.map_or(selected_count, |count| count.min(selected_count)))
     }
 
     fn set_phase(&mut self, phase: RestorePhase) -> Result<(), AdminError> {
@@ -185,33 +274,22 @@ impl RestoreTarget {
     }
 }
 
-/// A claimed pool counts as unwritten, because [`RestoreTarget::begin_restore`] checks and releases it.
+impl Drop for RestoreTarget {
+    fn drop(&mut self) {
+        let owner = self.history.restore.phase.get_owner();
+        if owner.is_some() && owner == self.options.engine.restore.owner {
+            tracing::warn!(
+                "the pool answers no client until a restore has finished, or `restore --abandon` has run"
+            );
+        }
+    }
+}
+
+/// A claimed pool counts as unwritten, because [`RestoreTarget::claim_pool`] checks and releases it.
 fn has_client_writes(history: &PoolHistory) -> bool {
     history.is_written && history.restore.phase == RestorePhase::Idle
 }
 
-fn check_repair(
-    history: &PoolHistory,
-    report: &LossReport,
-    origin: Option<DumpOrigin>,
-    overwrite: bool,
-) -> Result<(), RestoreRefusal> {
-    let is_accepted = history.lost_ranges.is_empty();
-    let listed_ranges = KeyRangeSet::new(&history.lost_ranges);
-    let all_ranges = KeyRangeSet::new(history.lost_ranges.iter().chain(&report.lost_ranges));
-    let is_current = report.loss_epoch == history.loss_epoch
-        && history.loss_epoch > 0
-        && (is_accepted || all_ranges == listed_ranges);
-    let is_repaired = is_accepted && history.restore.repaired_epoch.0 == history.loss_epoch;
-    Err(match (report.pool_id, origin) {
-        (Some(pool_id), _) if pool_id != history.pool_id => RestoreRefusal::ReportOfOtherPool,
-        _ if report.lost_ranges.is_empty() => RestoreRefusal::NoRanges,
-        _ if overwrite => return Ok(()),
-        (None, _) => RestoreRefusal::ReportOfUnknownPool,
-        _ if !is_current => RestoreRefusal::StaleReport,
-        _ if is_repaired => RestoreRefusal::AlreadyRepaired,
-        (_, Some(dump)) if dump.pool_id != history.pool_id => RestoreRefusal::DumpOfOtherPool,
-        (_, Some(dump)) if dump.loss_epoch >= history.loss_epoch => RestoreRefusal::DumpFollowsLoss,
-        _ => return Ok(()),
-    })
+fn generate_owner() -> Result<u64, ConnectError> {
+    getrandom::u64().map_err(|error| ConnectError::Io(io::Error::from(error)))
 }

@@ -104,14 +104,10 @@ fn a_write_that_leaves_no_entry_still_makes_a_restore_need_overwrite() {
     for (key, value_length) in [("", 0), ("a", 1), ("\u{ffff}", 500), ("key", MAX_VALUE_BYTES)] {
         let cluster = TestCluster::start();
         let options = cluster.get_options().with_threads(1);
-        // The write comes after the first check of the pool.
-        let mut client = Some(connect_client(&options));
-        let result = admin::restore(&options, path.as_ref(), |_| {
-            if let Some(client) = client.take() {
-                client.put(key, vec![0xa5; value_length]).unwrap();
-                client.delete(key).unwrap();
-            }
-        });
+        let client = connect_client(&options);
+        client.put(key, vec![0xa5; value_length]).unwrap();
+        client.delete(key).unwrap();
+        let result = admin::restore(&options, path.as_ref(), |_| {});
         assert!(
             matches!(result, Err(AdminError::RestoreRefused(RestoreRefusal::PoolWritten))),
             "{key:?}: {result:?}"
@@ -126,7 +122,13 @@ fn a_client_that_only_reads_does_not_prevent_a_restore() {
     let cluster = TestCluster::start();
     let client = connect_client(&cluster.get_options());
     assert!(client.get("").unwrap().is_none() && collect_entries(client.scan(..)).is_empty());
-    admin::restore(&cluster.get_options(), path.as_ref(), |_| {}).unwrap();
+    let refusal = Some(farleaf::Error::NotApplied(farleaf::Cause::Restoring));
+    // The first call is during the verification of the file.
+    let try_requests = |_| {
+        assert_eq!(client.get("").err(), refusal);
+        assert_eq!(client.put("", "newer").err(), refusal);
+    };
+    admin::restore(&cluster.get_options(), path.as_ref(), try_requests).unwrap();
     assert_eq!(collect_entries(client.scan(..)).len(), 5);
 }
 
@@ -145,7 +147,10 @@ fn a_damaged_dump_changes_nothing() {
         fs::write(&path, content).unwrap();
         let error = admin::restore(&target.get_options(), &path, |_| {}).unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
+        let result = connect_client(&target.get_options()).get("key");
+        assert_eq!(result, Err(farleaf::Error::NotApplied(farleaf::Cause::Restoring)));
     }
+    assert!(admin::abandon_restore(&target.get_options()).unwrap());
     assert_pool_is_clean(&target, 0);
 }
 

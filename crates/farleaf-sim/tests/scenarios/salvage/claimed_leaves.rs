@@ -12,7 +12,10 @@ use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent, ServerId};
 use farleaf_tree::{Error, KeyRange, RecoveryOptions, Response};
 
-use super::{FORCE, accept_loss, read_images, run_exporting_recovery, run_recovery, scan_around};
+use super::{
+    FORCE, accept_any_loss, accept_loss, read_images, run_exporting_recovery, run_recovery,
+    scan_around,
+};
 use crate::support::*;
 
 const SERVER_PAIRS: [[usize; 2]; 6] = [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]];
@@ -194,7 +197,7 @@ fn count_keys_after_two_losses(seed: u64, has_session: bool) -> usize {
     }
     cluster.kill_host(worker, Crash::Immediate);
     (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
-    let entry_count = accept_loss(&mut cluster).entries;
+    let entry_count = accept_any_loss(&mut cluster).entries;
     assert_eq!(read_images(&mut cluster, |it| matches!(it, NodeState::Claimed(_))).len(), 0);
     let reader = cluster.connect_worker();
     assert_eq!(Some(cluster.scan_all(reader).len() as u64), entry_count);
@@ -261,7 +264,7 @@ fn list_vanished_indexes(
     let refuse_entries =
         |_: &_, layers: &[_]| layers.is_empty().then_some(()).ok_or("no room".into());
     let result = cluster.run_task(async move |it| {
-        farleaf_tree::recover_pool(&it, &addresses, FORCE, refuse_entries).await
+        farleaf_tree::recover_pool(&it, &addresses, FORCE, refuse_entries, |_| None).await
     });
     let exports = Exports::default();
     run_exporting_recovery(&mut cluster, FORCE, &exports);

@@ -15,26 +15,31 @@ fn an_interrupted_acceptance_leaves_the_whole_list_to_the_next_recovery() {
         (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
         (cluster, worker)
     };
-    let expected_ranges = accept_loss(&mut create_damaged_pool().0).lost_ranges;
+    let expected_ranges = run_recovery(&mut create_damaged_pool().0, FORCE).lost_ranges;
     assert!(!expected_ranges.is_empty());
-    for verb_count in (0..).step_by(97) {
-        let (mut cluster, worker) = create_damaged_pool();
-        let start = cluster.network.get_time();
-        let host = start_recovery(&mut cluster, ACCEPT_LOSS, verb_count);
-        if !cluster.network.is_host_running(host) {
-            return;
+    for options in [TRUST_OLD_DATA, ACCEPT_LOSS] {
+        for verb_count in (0..).step_by(97) {
+            let (mut cluster, worker) = create_damaged_pool();
+            if !options.force {
+                run_recovery(&mut cluster, FORCE);
+            }
+            let start = cluster.network.get_time();
+            let host = start_recovery(&mut cluster, options, verb_count);
+            if !cluster.network.is_host_running(host) {
+                break;
+            }
+            cluster.kill_host(host, Crash::Process);
+            let report = run_recovery(&mut cluster, TRUST_OLD_DATA);
+            // In its last ballot the acceptance has given up the list.
+            if !options.force && report.entries.is_none() && report.lost_ranges.is_empty() {
+                continue;
+            }
+            assert!(report.lost_ranges == expected_ranges, "after {verb_count} verbs: {report:?}");
+            scan_around(&mut cluster, worker, &expected_ranges);
+            cluster.record_accepted_loss(start, &expected_ranges);
+            accept_loss(&mut cluster);
+            cluster.finish();
         }
-        cluster.kill_host(host, Crash::Process);
-        let report = run_recovery(&mut cluster, FORCE);
-        // In its last ballot the recovery has given up the list.
-        if report.entries.is_none() && report.lost_ranges.is_empty() && report.lost_shards == 0 {
-            continue;
-        }
-        assert!(report.lost_ranges == expected_ranges, "after {verb_count} verbs: {report:?}");
-        scan_around(&mut cluster, worker, &expected_ranges);
-        cluster.record_accepted_loss(start, &expected_ranges);
-        accept_loss(&mut cluster);
-        cluster.finish();
     }
 }
 

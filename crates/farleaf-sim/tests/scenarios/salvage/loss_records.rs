@@ -13,10 +13,14 @@ fn accepting_a_listed_loss_does_not_accept_a_later_one() {
         if is_interrupted {
             let addresses = cluster.engine_options.memory_servers.clone();
             let acquire =
-                async move |it| Recovery::new(&it, &addresses, false, true).acquire_pool().await;
+                async move |it| Recovery::new(&it, &addresses, false, false).acquire_pool().await;
             cluster.run_task(acquire).unwrap();
         }
-        let second = run_recovery(&mut cluster, ACCEPT_LOSS);
+        for _ in 0..2 {
+            let refusal = run_recovery(&mut cluster, ACCEPT_LOSS).refusal;
+            assert_eq!(refusal, Some(RecoveryRisk::UnlistedLoss));
+        }
+        let second = run_recovery(&mut cluster, TRUST_OLD_DATA);
         assert!(second.refusal.is_none() && second.entries < first.entries, "{second:?}");
         cluster.wait_for_recovery();
         scan_around(&mut cluster, worker, &second.lost_ranges);
@@ -35,6 +39,40 @@ fn accepting_a_listed_loss_does_not_accept_a_later_one() {
         assert_eq!(Some(cluster.scan_all(worker).len() as u64), second.entries);
         cluster.finish();
     }
+}
+
+#[test]
+fn trusting_a_single_survivor_accepts_no_lost_range() {
+    let (mut cluster, worker) = create_loaded_pool(3);
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    for options in [FORCE, ACCEPT_LOSS] {
+        let refusal = run_recovery(&mut cluster, options).refusal;
+        assert!(matches!(refusal, Some(RecoveryRisk::SingleSurvivor { .. })), "{refusal:?}");
+    }
+    let first = run_recovery(&mut cluster, TRUST_OLD_DATA);
+    assert!(first.is_acceptance_deferred && first.entries < Some(ENTRY_COUNT), "{first:?}");
+    cluster.wait_for_recovery();
+    let second = run_recovery(&mut cluster, TRUST_OLD_DATA);
+    assert!(second.is_acceptance_deferred && second.lost_ranges == first.lost_ranges);
+    assert_eq!(Some(scan_around(&mut cluster, worker, &first.lost_ranges)), first.entries);
+    assert_eq!(accept_loss(&mut cluster).lost_ranges, first.lost_ranges);
+    cluster.finish();
+}
+
+/// The seeded bug stands for a pool whose free nodes all go to the leaves of the gaps.
+#[test]
+fn a_list_without_room_in_the_pool_has_every_key() {
+    let (mut cluster, worker) = create_loaded_pool(4);
+    cluster.network.options.seeded_bug = Some(SeededBug("no-room-for-loss-record"));
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    let report = run_recovery(&mut cluster, TRUST_OLD_DATA);
+    assert_eq!(report.lost_ranges, [KeyRange { start: Bound::Included(Bytes::new()), ..ALL_KEYS }]);
+    cluster.wait_for_recovery();
+    assert_eq!(scan_around(&mut cluster, worker, &report.lost_ranges), 0);
+    assert_eq!(run_recovery(&mut cluster, FORCE).lost_ranges, report.lost_ranges);
+    accept_loss(&mut cluster);
+    assert_eq!(Some(cluster.scan_all(worker).len() as u64), report.entries);
+    assert_eq!(cluster.finish().leaked_nodes, 0);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, HostId, Image, RequiredEvent, ServerId, Slowdown};
 use farleaf_tree::{RecoveryOptions, Response};
 
-use super::{ACCEPT_LOSS, FORCE, accept_loss, create_loaded_pool, run_recovery};
+use super::{ACCEPT_LOSS, FORCE, accept_any_loss, accept_loss, create_loaded_pool, run_recovery};
 use crate::support::*;
 
 const KEY: &[u8] = b"parcel";
@@ -58,7 +58,7 @@ fn a_server_with_newer_data_stops_the_pool_and_is_reset_only_after_an_accepted_l
     let (mut cluster, server) = (create_pool(4), ServerId(3));
     let incarnation = get_incarnation(&cluster, server);
     let images = restore_old_images(&mut cluster, 3);
-    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    accept_any_loss(&mut cluster);
     let worker = cluster.connect_worker();
     cluster.network.resume_server(server, images[0].as_ref());
     cluster.run_for(SETTLE_TIME);
@@ -67,7 +67,7 @@ fn a_server_with_newer_data_stops_the_pool_and_is_reset_only_after_an_accepted_l
     let risk = RecoveryRisk::NewerServer { address: server.get_address() };
     assert_eq!(run_recovery(&mut cluster, FORCE).refusal, Some(risk));
 
-    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    accept_any_loss(&mut cluster);
     assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
     assert!(check_old_value(&mut cluster, worker));
     RequiredEvent::new("stop_chosen").observe_network(&cluster.network);
@@ -199,7 +199,7 @@ fn a_single_survivor_serves_only_after_an_accepted_loss() {
     assert_eq!(run_recovery(&mut cluster, FORCE).refusal, refusal);
     (1..3).for_each(|index| cluster.network.restart_server(ServerId(index)));
     assert_eq!(run_recovery(&mut cluster, FORCE).refusal, refusal);
-    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    accept_any_loss(&mut cluster);
     write_value(&mut cluster, b"newer");
 }
 
@@ -230,7 +230,7 @@ fn split_pool() -> (Cluster, HostId, Vec<Cut>) {
     cluster.network.set_host_paused(worker, true);
     (0..2).for_each(|index| cluster.network.set_server_paused(ServerId(index), true));
     cluster.engine_options.memory_servers = vec![ServerId(2).get_address()];
-    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    accept_any_loss(&mut cluster);
     let other = cluster.connect_worker();
     let create_cut =
         |index| Cut { host: Some(other), server: Some(ServerId(index)), direction: None };
@@ -255,7 +255,7 @@ fn the_servers_that_a_recovery_abandons_take_no_write() {
 fn abandoned_servers_that_restart_from_their_images_serve_nothing() {
     let mut cluster = create_pool(3);
     let images = [0, 1].map(|index| cluster.network.stop_server(ServerId(index)));
-    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    accept_any_loss(&mut cluster);
     cluster.network.set_server_paused(ServerId(2), true);
     (0..2).for_each(|index| cluster.network.resume_server(ServerId(index), images[index].as_ref()));
     let worker = cluster.start_worker();
@@ -268,7 +268,7 @@ fn abandoned_servers_that_restart_from_their_images_serve_nothing() {
 fn abandon_two_servers(is_readmitted: bool) -> Cluster {
     let mut cluster = create_pool(3);
     let images = [0, 1].map(|index| cluster.network.stop_server(ServerId(index)));
-    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    accept_any_loss(&mut cluster);
     for _ in 0..2 {
         let (addresses, new) =
             ([ServerId(2).get_address()], cluster.network.add_server().get_address());
@@ -374,6 +374,14 @@ fn a_server_with_the_last_copy_of_a_lost_range_is_reset_only_after_an_accepted_l
     assert_eq!(cluster.network.get_event_count("former_member_reset"), 0);
     accept_loss(&mut cluster);
     assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
+}
+
+#[test]
+fn trusting_old_images_advances_the_loss_epoch() {
+    let mut cluster = create_pool(4);
+    restore_old_images(&mut cluster, 3);
+    let report = accept_any_loss(&mut cluster);
+    assert!(report.lost_shards == 0 && report.loss_epoch > 0, "{report:?}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, HostId, ServerId};
 
-use super::accept_loss;
+use super::accept_any_loss;
 use crate::support::*;
 
 const RUN_COUNT: u8 = 32;
@@ -50,7 +50,7 @@ fn append_across_recovery(seed: u64, seeded_bug: Option<SeededBug>) {
     append_keys(&mut cluster, &workers, 60..200);
     let lost_servers = [ServerId(0), ServerId(1 + seed as usize / 3 % 3)];
     lost_servers.iter().for_each(|&server| cluster.network.kill_server(server));
-    accept_loss(&mut cluster);
+    accept_any_loss(&mut cluster);
     lost_servers.iter().for_each(|&server| cluster.network.restart_server(server));
     append_keys(&mut cluster, &workers, 200..260);
     cluster.finish();

@@ -7,7 +7,7 @@ use farleaf_membership::add_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Cut, Direction, RequiredEvent, ServerId};
 
-use super::super::accept_loss;
+use super::super::accept_any_loss;
 use crate::support::*;
 
 const KEY_COUNT: u64 = 400;
@@ -66,7 +66,7 @@ fn count_absent_keys(
     }
     [crashed, ServerId(2)].into_iter().for_each(|it| cluster.network.restart_server(it));
     cluster.network.resume_server(stopped, image.as_ref());
-    accept_loss(&mut cluster);
+    accept_any_loss(&mut cluster);
     // If the pool has removed its empty shards, no shard is lost, and marked leaves wait for a readmission.
     cluster.wait_for_recovery();
     KEY_COUNT - cluster.scan_all(worker).len() as u64

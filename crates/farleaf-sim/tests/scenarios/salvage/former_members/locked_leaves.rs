@@ -11,7 +11,7 @@ use super::{
     ENTRY_COUNT, EVICTED, LOST, create_four_members, create_pool, lose_server, read_all_keys,
     remove_reserve, wait_for_eviction,
 };
-use crate::salvage::{accept_loss, run_recovery, scan_around, start_recovery};
+use crate::salvage::{accept_any_loss, accept_loss, run_recovery, scan_around, start_recovery};
 use crate::support::*;
 
 /// The writes go to this many of the loaded keys.
@@ -155,7 +155,7 @@ fn the_unused_groups_of_an_earlier_loss_discard_no_locked_leaf() {
     let run_after_loss = |seed| {
         let (mut cluster, worker) = create_pool(seed, 5, None);
         [EVICTED, LOST].into_iter().for_each(|server| cluster.network.restart_server(server));
-        accept_loss(&mut cluster);
+        accept_any_loss(&mut cluster);
         cluster.wait_for_recovery();
         load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
         remove_reserve(&mut cluster);
@@ -247,7 +247,7 @@ fn count_absent_keys_after_splits(seed: u64, direction: Direction, is_readmitted
     }
     lose_server(&mut cluster, LOST);
     cluster.network.resume_server(EVICTED, image.as_ref());
-    accept_loss(&mut cluster);
+    accept_any_loss(&mut cluster);
     let report = cluster.check_pool();
     assert!(report.ok && report.leaked_nodes == 0, "{report:?}");
     let entries = cluster.scan_all(worker);
@@ -286,7 +286,7 @@ fn count_absent_and_stale_keys(seed: u64, is_saved: bool) -> (usize, usize) {
     cluster.run_for(Duration::from_secs(5));
     lose_server(&mut cluster, LOST);
     cluster.network.resume_server(EVICTED, image.as_ref());
-    accept_loss(&mut cluster);
+    accept_any_loss(&mut cluster);
     let loaded_count = cluster.scan_all(reader).iter().filter(|it| !it.1.is_empty()).count();
     let values = puts.iter().filter_map(|(_, key)| get_value(&mut cluster, reader, key));
     (ENTRY_COUNT as usize - loaded_count, values.filter(|value| &value[..] != b"new").count())

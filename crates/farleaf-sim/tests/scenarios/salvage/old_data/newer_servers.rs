@@ -4,7 +4,7 @@ use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Image, ServerId};
 
 use super::{KEY, SETTLE_TIME, create_pool, write_value};
-use crate::salvage::{ACCEPT_LOSS, run_recovery};
+use crate::salvage::accept_any_loss;
 use crate::support::*;
 
 const NEWER: ServerId = ServerId(3);
@@ -58,7 +58,7 @@ fn a_server_in_a_later_epoch_is_reset_after_an_accepted_loss() {
     cluster.run_for(SETTLE_TIME);
     assert_eq!(cluster.network.get_event_count("stop_chosen"), 1);
     cluster.engine_options.memory_servers.truncate(NEWER.0);
-    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    accept_any_loss(&mut cluster);
     assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
     assert_eq!(get_value(&mut cluster, worker, KEY).as_deref(), Some(&b"restored"[..]));
     assert!(cluster.check_pool().ok);

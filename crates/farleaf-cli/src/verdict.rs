@@ -1,0 +1,23 @@
+//! The states in which `recover` and `check` must not say `ok`, because the pool does not serve every key.
+
+/// Returns the last line of the report, unless the pool serves every key.
+pub(crate) fn describe_unserved_keys(
+    is_restoring: bool,
+    has_lost_ranges: bool,
+    shards_without_backup: u64,
+) -> Option<String> {
+    let restoring = "RESTORING: the pool serves no key until `farleaf restore` has finished. Repeat an \
+                     interrupted one, or give it up with `farleaf restore --abandon`.";
+    let lost = "LOST: requests for the lost ranges fail. Fill them from a dump with `farleaf restore \
+                --ranges`. Then `farleaf recover --accept-loss`, without --force, makes them usable.";
+    let no_backup = format!(
+        "NO BACKUP: {shards_without_backup} shards take no writes. Restart a lost memory server, or add one."
+    );
+    let states = [
+        (is_restoring, restoring),
+        (shards_without_backup > 0, &no_backup),
+        (has_lost_ranges, lost),
+    ];
+    let lines = Vec::from_iter(states.into_iter().filter(|it| it.0).map(|it| it.1));
+    (!lines.is_empty()).then(|| lines.join("\n"))
+}

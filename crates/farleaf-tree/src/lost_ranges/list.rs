@@ -1,0 +1,168 @@
+//! The lost ranges of a pool, divided by what their leaves hold. That decides what a restore may change there.
+//!
+//! The encoding is a sequence of fences, each after its length in 2 bytes. Each pair is a range, in ascending order,
+//! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the `first_epoch`.
+//! Release 0.6.0 writes none, so its ranges are all mixed. It ignores that fence and the repetitions.
+
+use super::LostRanges;
+use crate::request::{Bytes, Span};
+
+/// The three classes are disjoint.
+#[derive(Clone, Default)]
+pub(crate) struct LossList {
+    /// A recovery has left no entry here, so every entry comes from a restore.
+    pub(crate) emptied: LostRanges,
+    /// The leaves have every acknowledged write, so no file is newer.
+    pub(crate) current: LostRanges,
+    /// Each key may be in either state.
+    pub(crate) mixed: LostRanges,
+    /// The salvage epoch of the pool before the first recovery that has added to the list, or 0 if that is unknown.
+    pub(crate) first_epoch: u64,
+}
+
+impl LossList {
+    /// Returns the list in which any key may be lost.
+    pub(crate) fn create_total() -> Self {
+        let all_keys = Span { low: Bytes::new(), high: Bytes::new() };
+        Self { mixed: LostRanges::from_spans(vec![all_keys]), ..Self::default() }
+    }
+
+    /// Returns the union of the classes.
+    pub(crate) fn merge_classes(&self) -> LostRanges {
+        self.emptied.unite(&self.current).unite(&self.mixed)
+    }
+
+    /// Moves `spans` to the class `emptied`.
+    pub(crate) fn add_emptied(&mut self, spans: Vec<Span>) {
+        self.emptied = self.emptied.unite(&LostRanges::from_spans(spans));
+        self.current = self.current.subtract(&self.emptied);
+        self.mixed = self.mixed.subtract(&self.emptied);
+    }
+
+    /// Adds the parts of `spans` that are not listed yet to the class `current`.
+    pub(crate) fn add_current(&mut self, spans: Vec<Span>) {
+        let added = LostRanges::from_spans(spans).subtract(&self.emptied).subtract(&self.mixed);
+        self.current = self.current.unite(&added);
+    }
+
+    /// Returns the encoding of a list that covers this one, in at most `max_bytes`, or `None` if none fits.
+    /// It gives up the classes first, and then joins adjacent ranges with the keys between them.
+    pub(crate) fn encode_within(&self, max_bytes: usize) -> Option<Vec<u8>> {
+        let (mut bytes, mut spans) = (self.encode(), self.merge_classes().get_spans().to_vec());
+        while bytes.len() > max_bytes {
+            if spans.is_empty() {
+                return None;
+            }
+            bytes = encode_spans(spans.iter());
+            let join_pair = |pair: &[Span]| Span {
+                low: pair[0].low.clone(),
+                high: pair[pair.len() - 1].high.clone(),
+            };
+            spans = if spans.len() > 1 { spans.chunks(2).map(join_pair).collect() } else { vec![] };
+        }
+        Some(bytes)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut spans = Vec::new();
+        for (count, class) in (1..).zip([&self.emptied, &self.current, &self.mixed]) {
+            spans.extend(class.get_spans().iter().flat_map(|it| std::iter::repeat_n(it, count)));
+        }
+        spans.sort_by_key(|span| &span.low);
+        let mut bytes = encode_spans(spans.into_iter());
+        if !bytes.is_empty() {
+            push_fence(&mut bytes, &self.first_epoch.to_le_bytes());
+        }
+        bytes
+    }
+
+    pub(crate) fn decode(mut bytes: &[u8]) -> Self {
+        let take_fence = || {
+            let (length, rest) = bytes.split_first_chunk()?;
+            let fence;
+            (fence, bytes) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+            Some(fence)
+        };
+        let fences = Vec::from_iter(std::iter::from_fn(take_fence));
+        let (pairs, rest) = fences.as_chunks::<2>();
+        let first_epoch = rest.first().and_then(|it| it.first_chunk()).copied();
+        let mut classes: [Vec<Span>; 3] = Default::default();
+        for run in pairs.chunk_by(|a, b| a == b) {
+            let [low, high] = run[0].map(Bytes::from_slice);
+            let count = if first_epoch.is_some() { run.len().min(3) } else { 3 };
+            classes[count - 1].push(Span { low, high });
+        }
+        let [emptied, current, mixed] = classes.map(LostRanges::from_spans);
+        Self { emptied, current, mixed, first_epoch: first_epoch.map_or(0, u64::from_le_bytes) }
+    }
+}
+
+fn push_fence(bytes: &mut Vec<u8>, fence: &[u8]) {
+    bytes.extend((fence.len() as u16).to_le_bytes());
+    bytes.extend_from_slice(fence);
+}
+
+fn encode_spans<'a>(spans: impl Iterator<Item = &'a Span>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    spans.flat_map(|it| [&it.low, &it.high]).for_each(|fence| push_fence(&mut bytes, fence));
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+
+    use super::*;
+
+    const KEY_COUNT: u8 = 24;
+
+    fn generate_spans(random: &mut Rng) -> Vec<Span> {
+        let create_fence = |index: u8| match index {
+            1..KEY_COUNT => Bytes::from_slice(&[index]),
+            _ => Bytes::new(),
+        };
+        let lows = Vec::from_iter((0..random.u8(..4)).map(|_| random.u8(..KEY_COUNT)));
+        let create_span =
+            |low| Span { low: create_fence(low), high: create_fence(low + random.u8(1..6)) };
+        lows.into_iter().map(create_span).collect()
+    }
+
+    fn list_classes(list: &LossList) -> Vec<[bool; 3]> {
+        let classes = [&list.emptied, &list.current, &list.mixed];
+        (0..KEY_COUNT).map(|key| classes.map(|it| it.contains_key(&[key]))).collect()
+    }
+
+    #[test]
+    fn each_key_keeps_its_class_in_the_encoding_and_stays_listed_in_any_number_of_bytes() {
+        let mut random = Rng::with_seed(1);
+        for _ in 0..2000 {
+            let spans = [(); 3].map(|()| generate_spans(&mut random));
+            let [emptied, current, mixed] = spans.clone().map(LostRanges::from_spans);
+            let expected = Vec::from_iter((0..KEY_COUNT).map(|key| {
+                let [a, b, c] = [&emptied, &current, &mixed].map(|it| it.contains_key(&[key]));
+                [a, b && !a && !c, c && !a]
+            }));
+            let mut list = LossList { mixed, first_epoch: 7, ..LossList::default() };
+            list.add_current(spans[1].clone());
+            list.add_emptied(spans[0].clone());
+            assert_eq!(list_classes(&LossList::decode(&list.encode())), expected);
+
+            let max_bytes = random.usize(..=list.encode().len().max(1) - 1);
+            let Some(bytes) = list.encode_within(max_bytes) else {
+                assert!(max_bytes < 6, "one range fits {max_bytes} bytes");
+                continue;
+            };
+            assert!(bytes.len() <= max_bytes);
+            for (actual, exact) in list_classes(&LossList::decode(&bytes)).iter().zip(expected) {
+                assert!(!actual[0] && !actual[1] && (actual[2] || !exact.contains(&true)));
+            }
+        }
+    }
+
+    #[test]
+    fn the_ranges_of_release_0_6_0_are_mixed() {
+        let list = LossList::decode(b"\0\0\x01\0\x02\x01\0\x17\0\0");
+        let listed = (0..KEY_COUNT).map(|key| [false, false, !(2..23).contains(&key)]);
+        assert_eq!((list_classes(&list), list.first_epoch), (listed.collect(), 0));
+    }
+}
