@@ -14,7 +14,8 @@ crates/farleaf/examples/parcels.rs uses the same keys, so both programs can shar
     i, the rest of an o key         The idempotency key of its consumer
     n depot                         The number of events that consumers have handled
 
-Every command can be repeated after any error.
+Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same
+lines restores both keys of every event. No replay can correct the counters.
 """
 
 import argparse
@@ -35,6 +36,9 @@ EVENT_KEY = struct.Struct(">cHQQ")
 PARCEL_KEY = struct.Struct(">cQQH")
 TIME_PREFIX = struct.Struct(">cQ")
 COUNTER_KEY = struct.Struct(">cH")
+
+# Every time has a zero as its first byte, which tells the outbox from other keys with its letter.
+OUTBOX_BOUNDS = (b"[o\x00", b"(o\x01")
 
 Entry = tuple[bytes, bytes]
 
@@ -93,13 +97,27 @@ class ParcelService:
         self.client = client
 
     def ingest_events(self, events: Sequence[Event]) -> bool:
-        """Store all of `events` atomically, unless one is stored. Return whether they were new."""
-        entries, outbox_prefix = {}, TIME_PREFIX.pack(b"o", get_time_us())
-        for event in events:
-            event_key, parcel_key = event.encode_keys()
-            for key in (event_key, parcel_key, outbox_prefix + event_key):
-                entries[key] = event.encode_value()
-        return bool(self.client.msetnx(entries))
+        """Store the absent keys of `events` atomically, and return whether there were any.
+
+        It stores nothing if one of the keys has another event.
+        """
+        values = {key: event.encode_value() for event in events for key in event.encode_keys()}
+        if len(values) < 2 * len(events):
+            raise ValueError("two events of one line have the same depot, time and parcel")
+        absent_keys = set(values)
+        while absent_keys:
+            entries = {key: values[key] for key in absent_keys}
+            for event_key, parcel_key in map(Event.encode_keys, events):
+                if event_key in absent_keys and parcel_key in absent_keys:
+                    entries[TIME_PREFIX.pack(b"o", get_time_us()) + event_key] = values[event_key]
+            if self.client.msetnx(entries):
+                return True
+            # One stored key does not prove the others, since a lost range can have taken them.
+            stored = dict(zip(values, self.client.execute_command("MGET", *values), strict=True))
+            if any(value not in (None, values[key]) for key, value in stored.items()):
+                break
+            absent_keys = {key for key, value in stored.items() if value is None}
+        return False
 
     def find_parcel(self, parcel: int) -> list[Event]:
         """Return the events of `parcel`, oldest first."""
@@ -138,22 +156,22 @@ class ParcelService:
 
     def expire_events(self, cutoff_us: int) -> int:
         """Delete the events before `cutoff_us` with both of their keys, and return their number."""
-        key_count = 0
+        event_count = 0
         for depot in range(DEPOT_COUNT):
             for page in self.read_pages(*encode_period(depot, 0, cutoff_us)):
-                keys = [key for entry in page for key in Event.decode_entry(*entry).encode_keys()]
-                transaction = self.client.pipeline()
-                transaction.delete(*keys)
-                key_count += transaction.execute()[0]
+                # A transaction would need free space. The keys by parcel go first, so that none
+                # outlives its event.
+                self.client.delete(*(Event.decode_entry(*entry).encode_keys()[1] for entry in page))
+                event_count += self.client.execute_command("DEL", *(key for key, _ in page))
         self.client.execute_command("DELRANGE", b"[i", b"(" + TIME_PREFIX.pack(b"i", cutoff_us))
-        return key_count // 2
+        return event_count
 
     def consume_page(self) -> int:
         """Handle the oldest events of the outbox once, beside any other consumers, and count them.
 
         It keeps no cursor, so it also finds an event whose ingestion has taken long.
         """
-        page, transaction = next(self.read_pages(b"[o", b"(p"), []), self.client.pipeline()
+        page, transaction = next(self.read_pages(*OUTBOX_BOUNDS), []), self.client.pipeline()
         for key, value in page:
             depot = Event.decode_entry(key[TIME_PREFIX.size :], value).depot
             transaction.execute_command(

@@ -8,6 +8,7 @@ import pytest
 
 from cluster import BUILD_DIRECTORY, ROOT_DIRECTORY, Cluster, start_cluster
 from parcel_trial import InconsistencyError, Trial
+from parcels import Event
 
 EXAMPLE_DIRECTORY = ROOT_DIRECTORY / "examples/python"
 COMMANDS = {
@@ -45,6 +46,38 @@ def test_a_seeded_bug_is_found(cluster: Cluster, bug: str, subject: str) -> None
 
     with pytest.raises(InconsistencyError, match=subject):
         run_trials()
+
+
+@pytest.mark.parametrize("language", COMMANDS)
+def test_a_replay_restores_the_keys_that_a_loss_has_taken(cluster: Cluster, language: str) -> None:
+    trial, line = Trial(cluster, COMMANDS[language]), "7 1000 41 -250 out;8 1001 41 250 in"
+    keys = [key for text in line.split(";") for key in Event.parse_text(text).encode_keys()]
+    assert trial.run_to_end("ingest", stdin=line) == ["new"]
+    expected = trial.client.mget(keys)
+    for mask in range(1, 2 ** len(keys)):
+        trial.client.delete(*(key for index, key in enumerate(keys) if mask >> index & 1))
+        assert trial.run_to_end("ingest", stdin=f"{line}\n{line}") == ["new", "repeated"]
+        assert trial.client.mget(keys) == expected
+    assert trial.run_to_end("ingest", stdin="7 1000 41 5 other;9 1 1 1 in") == ["repeated"]
+    assert trial.run_to_end("find", 1) == []
+
+
+@pytest.mark.parametrize("language", COMMANDS)
+def test_a_line_with_two_events_under_one_key_is_refused(cluster: Cluster, language: str) -> None:
+    trial = Trial(cluster, COMMANDS[language])
+    with trial.start_process(*trial.command, "ingest") as process:
+        output, _ = process.communicate("7 2000 41 -250 refund;7 2000 41 300 charge")
+    assert (process.returncode, output) == (1, "")
+    assert trial.run_to_end("find", 41) == []
+
+
+@pytest.mark.parametrize("language", COMMANDS)
+def test_a_consumer_ignores_other_keys_with_its_letter(cluster: Cluster, language: str) -> None:
+    trial = Trial(cluster, COMMANDS[language])
+    trial.client.set("once:1800000000:c41f", "result")
+    trial.run_to_end("ingest", stdin="7 1000 41 250 arrived")
+    assert trial.run_to_end("consume") == ["1"]
+    assert trial.client.exists("once:1800000000:c41f")
 
 
 def test_both_examples_share_their_keys(cluster: Cluster) -> None:

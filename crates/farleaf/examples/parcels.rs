@@ -17,9 +17,10 @@
 //! | `i`, the rest of an `o` key | The idempotency key of its consumer |
 //! | `n`, depot | The number of events that consumers have handled |
 //!
-//! Every command can be repeated after any error.
+//! Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same lines restores both
+//! keys of every event. No replay can correct the counters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::ops::Range;
 use std::str::FromStr;
@@ -47,6 +48,15 @@ struct Event {
 }
 
 impl Event {
+    /// Returns the key by depot and the key by parcel.
+    fn encode_keys(&self) -> [Bytes; 2] {
+        let &Self { depot, time_us, parcel, .. } = self;
+        [
+            keys::encode(&(b'e', depot, time_us, parcel)),
+            keys::encode(&(b'p', parcel, time_us, depot)),
+        ]
+    }
+
     fn decode_entry(key: &[u8], value: &[u8]) -> Result<Self> {
         let (depot, time_us, parcel) = match key.starts_with(b"e") {
             true => keys::decode(&key[1..])?,
@@ -99,17 +109,40 @@ fn decode_events(scan: Scan) -> impl Iterator<Item = Result<Event>> {
 struct ParcelService(Client);
 
 impl ParcelService {
-    /// Stores all of `events` atomically, unless one is stored. Returns whether they were new.
+    /// Stores the absent keys of `events` atomically, and returns whether there were any. It stores nothing if one of
+    /// the keys has another event.
     fn ingest_events(&self, events: &[Event]) -> Result<bool> {
-        let (mut batch, now_us) = (WriteBatch::new(), get_time_us());
-        for &Event { depot, time_us, parcel, fee_cents, ref status } in events {
-            let (event_key, value) =
-                ((b'e', depot, time_us, parcel), format!("{fee_cents} {status}"));
-            batch.insert(keys::encode(&event_key), &value);
-            batch.insert(keys::encode(&(b'p', parcel, time_us, depot)), &value);
-            batch.insert(keys::encode(&(b'o', now_us, event_key)), &value);
+        let mut values = BTreeMap::new();
+        for event in events {
+            let value = format!("{} {}", event.fee_cents, event.status);
+            values.extend(event.encode_keys().map(|key| (key, value.clone())));
         }
-        Ok(self.0.write_batch(batch)?.applied)
+        if values.len() < 2 * events.len() {
+            return Err("two events of one line have the same depot, time and parcel".into());
+        }
+        let mut absent_keys = BTreeSet::from_iter(values.keys());
+        while !absent_keys.is_empty() {
+            let mut batch = WriteBatch::new();
+            absent_keys.iter().for_each(|&key| _ = batch.insert(key, &values[key]));
+            for [event_key, parcel_key] in events.iter().map(Event::encode_keys) {
+                if absent_keys.contains(&event_key) && absent_keys.contains(&parcel_key) {
+                    let prefix = keys::encode(&(b'o', get_time_us()));
+                    batch.insert([&prefix[..], &event_key].concat(), &values[&event_key]);
+                }
+            }
+            if self.0.write_batch(batch)?.applied {
+                return Ok(true);
+            }
+            // One stored key does not prove the others, since a lost range can have taken them.
+            for ((key, value), stored) in values.iter().zip(self.0.get_many(values.keys())?) {
+                match stored {
+                    Some(stored) if *stored != *value.as_bytes() => return Ok(false),
+                    Some(_) => absent_keys.remove(key),
+                    None => absent_keys.insert(key),
+                };
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the events of `parcel`, oldest first.
@@ -149,7 +182,8 @@ impl ParcelService {
     /// It keeps no cursor, so it also finds an event whose ingestion has taken long.
     fn consume_page(&self) -> Result<usize> {
         let (mut batch, mut event_count) = (WriteBatch::new(), 0);
-        for entry in self.0.scan_prefix("o").limit(PAGE_LIMIT) {
+        // Every time has a zero as its first byte, which tells the outbox from other keys with its letter.
+        for entry in self.0.scan_prefix("o\0").limit(PAGE_LIMIT) {
             let key = entry?.0;
             let (_, ingested_at_us, event_key): (u8, u64, EventKey) = keys::decode(&key)?;
             batch.start_group().apply_once(keys::encode(&(b'i', ingested_at_us, event_key)));
