@@ -1,5 +1,13 @@
 # Catching up during the re-replication
 
+**Removed again.** Commit `bcab2b16` has the code. An independent, model-run test of the operator's tools found three faults in it, none of which the release before it had:
+
+- **A pool of one member.** An eviction also removed the returning server, but the vote had counted that server toward the majority. Of three servers only one stayed, and the loss of its disk destroyed the pool, although the other two had every key.
+- **One copy for minutes.** The superseded copies waited for all mirrors, which have no bound on their duration. With 100 ms of delay on the returning server, 41 of 95 shards were still degraded after 150 s, against 8.6 s without it.
+- **An unreadable proposal.** The flag in `Change::CatchUp` changed the bytes of a stored proposal, so a catch-up that the previous release had chosen stopped every worker.
+
+Each had a local fix. But all three came from a member that is also a former member, and a shard with two transfers, which every rule of membership had to know of and which the random seeds never reached. A readmission again waits for the re-replication, which costs the times in the first row of the table below. The tests are `a_server_that_returns_during_its_re_replication_never_leaves_one_member` and `changes_keep_the_bytes_of_level_4`. The rest of this entry describes the removed design.
+
 **Problem.** A server that was away for 5 s was said to copy 3 times what had been written meanwhile in the simulator, and 6 times on real processes. Both figures mixed three things: the nodes that the server
 gets, the lock words that are read to find them, and the re-replication during its absence. A larger pool showed the real fault. A readmission waited for the end of the re-replication, so the pool always copied the whole
 server, and the catch-up then had to cover up to 30 s of writes. Four servers of 3 GiB on real processes replaced all 144 replicas, and began the catch-up 9 s after the return.

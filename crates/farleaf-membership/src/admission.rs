@@ -76,14 +76,13 @@ pub(super) struct CatchUps(RefCell<Vec<(String, Incarnation)>>);
 impl CatchUps {
     /// Returns `change`, or if that is a catch-up, one that also has the servers of the other calls up to shortly after this.
     pub(super) async fn join_change(&self, lease: &Lease, change: Change) -> Change {
-        let Change::CatchUp { servers, adds_shards, .. } = &change else { return change };
+        let Change::CatchUp { servers, adds_shards } = &change else { return change };
         self.0.borrow_mut().extend_from_slice(servers);
         lease.fabric.sleep(JOIN_TIME + PROBE_ROUND_TRIPS * lease.fabric.get_round_trip()).await;
         let servers = self.0.borrow();
         let create_change = |count| Change::CatchUp {
             servers: servers[..count].to_vec(),
             adds_shards: *adds_shards,
-            is_early: false,
         };
         let is_valid =
             |it: &Change| Proposal::can_store(it) && lease.configuration.apply(it).is_ok();
@@ -110,7 +109,10 @@ async fn prepare_admission_at(
 ) -> Result<Change, AdminError> {
     let (fabric, configuration) = (&lease.fabric, &lease.configuration);
     let mut contact = Contact::connect(fabric, location).await?;
-    verify_level(lease, &contact, address).await?;
+    let level = configuration.level;
+    if limit_request(fabric, location, list_leases(&contact.link)).await?.max_level < level {
+        return Err(ChangeError::OutdatedServer { address: address.to_owned(), level }.into());
+    }
     if contact.info.epoch > Epoch(0)
         && configuration.find_member(contact.info.incarnation).is_none()
     {
@@ -127,7 +129,7 @@ async fn prepare_admission_at(
         } else if check_catch_up(lease, &contact).await? {
             forget_removed_members(lease, &contact).await?;
             let servers = vec![(address.to_owned(), contact.info.incarnation)];
-            let change = Change::CatchUp { servers, adds_shards, is_early: false };
+            let change = Change::CatchUp { servers, adds_shards };
             configuration.apply(&change)?;
             return Ok(change);
         }
@@ -149,31 +151,6 @@ async fn prepare_admission_at(
         return Err(JoinError::OtherPool { address: address.to_owned() }.into());
     }
     Ok(change)
-}
-
-/// Returns the incarnation of the server at `address` if that can catch up. It resets no server, so the transfers
-/// may be incomplete.
-pub(super) async fn prepare_catch_up(
-    lease: &Lease,
-    address: &str,
-) -> Result<Option<Incarnation>, AdminError> {
-    let contact = Contact::connect(&lease.fabric, address).await?;
-    if !check_catch_up(lease, &contact).await? {
-        return Ok(None);
-    }
-    verify_level(lease, &contact, address).await?;
-    verify_former_member(lease, &contact).await?;
-    forget_removed_members(lease, &contact).await?;
-    Ok(Some(contact.info.incarnation))
-}
-
-/// Fails if the server at `contact` does not support the format level of the pool. The error names `address`.
-async fn verify_level(lease: &Lease, contact: &Contact, address: &str) -> Result<(), AdminError> {
-    let (level, request) = (lease.configuration.level, list_leases(&contact.link));
-    if limit_request(&lease.fabric, &contact.get_address(), request).await?.max_level < level {
-        return Err(ChangeError::OutdatedServer { address: address.to_owned(), level }.into());
-    }
-    Ok(())
 }
 
 /// As [`claim_server`], and makes the server save an image from now on. It is a member once its change is

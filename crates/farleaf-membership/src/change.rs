@@ -32,8 +32,7 @@ const MAX_STAGED_SHARDS: usize = 2048;
 /// The difference between one configuration and the next.
 ///
 /// `Admit`, `Readmit`, `CatchUp`, `Grow`, `Drain`, `Advance`, `SealShards`, `ReturnShards` and `AssignZones` are *planned*.
-/// Their proposer has seen every transfer complete, apart from mirrors and the backups that a move or an early catch-up
-/// replaces. So they also finish the current moves.
+/// Their proposer has seen every transfer complete, apart from mirrors, so they also finish the current moves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Removes each member whose bit is set. Its proposer has seen a complete backup for each of their primaries.
@@ -85,8 +84,8 @@ pub(super) enum Change {
     /// Replaces the zones of all members, and starts to move the replicas that share a zone with their partner.
     AssignZones(ZoneAssignment),
     /// Adds the stale members with these addresses without a reset, and makes their replicas mirrors. Its proposer has
-    /// verified their starts. With `is_early`, the backups that have replaced those replicas may be incomplete.
-    CatchUp { servers: Vec<(String, Incarnation)>, adds_shards: bool, is_early: bool },
+    /// verified their starts.
+    CatchUp { servers: Vec<(String, Incarnation)>, adds_shards: bool },
 }
 
 /// Returns the word in which the bit of each of `members` is set.
@@ -168,7 +167,7 @@ impl Configuration {
                 // In descending order, since a removal renumbers the later members.
                 let members = (0..self.members.len()).rev();
                 members
-                    .filter(|&it| change.removes_member(it) || self.is_provisional_member(it))
+                    .filter(|&it| change.removes_member(it))
                     .try_for_each(|it| next.evict_member(it))?;
             }
             Change::Reinstate => next.reinstate_members(),
@@ -185,11 +184,9 @@ impl Configuration {
                 next.start_admission(address, *adds_shards);
                 next.readmit_member(address, *incarnation, *has_complete_replicas)?;
             }
-            Change::CatchUp { servers, adds_shards, is_early } => {
-                if !is_early {
-                    next.finish_transfers();
-                    next.forget_stale_replicas(self);
-                }
+            Change::CatchUp { servers, adds_shards } => {
+                next.finish_transfers();
+                next.forget_stale_replicas(self);
                 for (address, incarnation) in servers {
                     next.start_admission(address, *adds_shards);
                     next.start_catch_up(address, *incarnation)?;
@@ -243,11 +240,9 @@ impl Configuration {
                 is_epoch_unused,
             } => {
                 let last_session_epoch = self.get_last_session_epoch(*is_epoch_unused);
-                let provisional =
-                    (0..self.members.len()).filter(|&it| self.is_provisional_member(it));
                 next.start_recovery(
                     *owner,
-                    missing_mask | encode_member_mask(&Vec::from_iter(provisional)),
+                    *missing_mask,
                     successors,
                     *has_all_shards,
                     last_session_epoch,
@@ -413,14 +408,12 @@ impl Configuration {
         self.members.remove(member)
     }
 
-    /// Applies and removes the transfers of the shards without a mirror. An early catch-up keeps the transfer of its
-    /// backup, which selects its protocol.
+    /// Applies and removes every transfer that is not a mirror.
     fn finish_transfers(&mut self) {
-        let mut finished: BTreeSet<_> = self.transfers.iter().map(|it| it.shard).collect();
-        self.list_mirrored_shards().iter().for_each(|shard| _ = finished.remove(shard));
+        let finished: BTreeSet<_> = self.transfers.iter().map(|transfer| transfer.shard).collect();
         self.forget_former_replicas(|shard| finished.contains(&shard));
         for Transfer { shard, purpose, target, .. } in
-            self.transfers.extract_if(.., |transfer| finished.contains(&transfer.shard))
+            self.transfers.extract_if(.., |transfer| !transfer.is_mirror())
         {
             match purpose {
                 Purpose::Move(Role::Primary) => self.shards[shard].primary = target,

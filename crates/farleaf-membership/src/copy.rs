@@ -9,8 +9,7 @@
 //! filled, and the leases of earlier epochs have ended on every member. A rollback may write to the backup
 //! concurrently, but it writes the same bytes as the copy.
 //!
-//! A [mirror](Mirror) is filled from the backup, while that takes writes. If the backup may be incomplete, the mirror
-//! is filled like a new backup instead.
+//! A [mirror](Mirror) is filled from the backup, while that takes writes.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -48,8 +47,7 @@ pub struct Mirror {
     pub announcement: u64,
 }
 
-/// In ascending order of the work that is left to the reader.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum GroupState {
     Complete,
     /// A live lease is copying the group.
@@ -61,8 +59,6 @@ pub(super) struct GroupCopy<'a> {
     pub(super) lease: &'a Lease,
     pub(super) lease_tables: &'a LeaseTables,
     pub(super) transfer: &'a Transfer,
-    /// If `transfer` is an early catch-up: the transfer to the backup of its shard.
-    pub(super) backup_transfer: Option<&'a Transfer>,
     /// The first node of the group.
     pub(super) table: NodeId,
 }
@@ -113,7 +109,7 @@ impl GroupCopy<'_> {
 
     /// Posts the announcement of a mirror, which precedes every read of its source.
     fn announce_copy(&self) {
-        if self.is_source_writable() {
+        if self.transfer.is_mirror() {
             let (source, geometry) = (self.get_source(), self.lease.configuration.geometry);
             let address = geometry.locate_copy_word(source.extent, self.table);
             get_link(self.lease, source).write_word(address, get_group_marker(self.transfer));
@@ -135,14 +131,10 @@ impl GroupCopy<'_> {
         Ok(())
     }
 
-    fn is_source_writable(&self) -> bool {
-        self.transfer.is_mirror() && self.backup_transfer.is_none()
-    }
-
     fn get_source(&self) -> Replica {
         // A staged shard has no source.
         match self.lease.configuration.shards.get(self.transfer.shard) {
-            Some(shard) if self.is_source_writable() => shard.backup,
+            Some(shard) if self.transfer.is_mirror() => shard.backup,
             shard => shard.map_or(self.transfer.target, |it| it.primary),
         }
     }
@@ -196,23 +188,12 @@ impl GroupCopy<'_> {
             true => Ok(Vec::new()),
             false => list_lock_words(self.lease, replica, self.get_range()).await,
         };
-        let list_written = async {
-            // A group that the backup lacks has taken no commit, and its lock words there are arbitrary.
-            if let Some(transfer) = self.backup_transfer
-                && (GroupCopy { transfer, ..*self }).read_state().await? != GroupState::Complete
-            {
-                return Ok(Vec::new());
-            }
-            let backup = self.lease.configuration.shards[self.transfer.shard].backup;
-            list_words(backup, SeededBug("catch-up-ignores-later-commits")).await
-        };
         let (written, interrupted) = futures::try_join!(
-            list_written,
+            list_words(self.get_source(), SeededBug("catch-up-ignores-later-commits")),
             list_words(self.transfer.target, SeededBug("catch-up-ignores-interrupted-commits"))
         )?;
         let nodes: BTreeSet<_> =
             written.iter().chain(&interrupted).map(|&(node, _)| node).collect();
-        nodes.iter().for_each(|_| self.lease.fabric.count_event("node_caught_up"));
         Ok((Vec::from_iter(nodes), !interrupted.is_empty()))
     }
 

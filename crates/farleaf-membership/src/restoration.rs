@@ -164,11 +164,6 @@ async fn find_former_members(
             addresses.insert(link.get_address().to_owned());
         }
     }
-    // Such a member was removed again in a later epoch, and has kept its former replicas.
-    let has_returned_early = |Contact { info, .. }: &Contact| {
-        let mut evicted = lease.configuration.evicted_servers.iter();
-        evicted.any(|it| it.incarnation == info.incarnation && info.epoch < it.epoch)
-    };
     let mut probes = try_probe_addresses(&lease.fabric, addresses);
     while !pending.is_empty()
         && let Some((address, contact)) = probes.next().await
@@ -180,8 +175,7 @@ async fn find_former_members(
             && pending.contains(&incarnation)
             && let Some(index) = lease.configuration.find_former_member(incarnation)
             && (contact.info.epoch < former_members[index].epoch
-                || lease.configuration.find_member(incarnation).is_some()
-                || has_returned_early(&contact))
+                || lease.configuration.find_member(incarnation).is_some())
             && contact.starts.check_recorded(lease, former_members[index].member.start_slot).await?
         {
             pending.remove(&incarnation);

@@ -11,12 +11,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
+use farleaf_fabric::{LeaseId, Notify, Timestamp};
 use farleaf_layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use futures::future::{select_all, try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::configuration::{Configuration, Progress, Purpose, Transfer};
+use super::configuration::{Progress, Purpose, Transfer};
 use super::copy::{
     GroupCopy, GroupState, Mirror, get_group_marker, get_link, list_incomplete_groups,
     remove_commit_marks,
@@ -96,10 +96,8 @@ pub(super) struct Transfers {
     unwritable_count: Cell<usize>,
     /// By shard: whether it has a former replica, so that its [marks](farleaf_layout::lock_word::is_commit_mark) count.
     has_former_replica: Vec<bool>,
-    /// The last transfer of each shard that has one.
+    /// The transfer of each shard that has one.
     by_shard: BTreeMap<usize, usize>,
-    /// By shard: the transfer to a backup that an early catch-up replaces. Its groups are copied only for writers.
-    superseded: BTreeMap<usize, usize>,
     incomplete: RefCell<BTreeSet<usize>>,
     /// The groups that local writers have waited for, by table, and whether each is copied.
     requested_groups: RefCell<BTreeMap<NodeId, bool>>,
@@ -121,10 +119,8 @@ impl Transfers {
         let (shards, transfers) = (&lease.configuration.shards, &lease.configuration.transfers);
         let by_shard: BTreeMap<_, _> =
             transfers.iter().enumerate().map(|(index, transfer)| (transfer.shard, index)).collect();
-        let superseded = lease.configuration.list_superseded_transfers();
         let is_writable = |shard: usize| {
             shards[shard].has_backup()
-                && !superseded.contains_key(&shard)
                 && by_shard.get(&shard).is_none_or(|&it| transfers[it].is_mirror())
         };
         let mut has_former_replica = vec![false; shards.len()];
@@ -137,7 +133,6 @@ impl Transfers {
             is_writable: (0..shards.len()).map(is_writable).map(Cell::new).collect(),
             unwritable_count: Cell::new((0..shards.len()).filter(|&it| !is_writable(it)).count()),
             by_shard,
-            superseded,
             incomplete: RefCell::new((0..transfers.len()).collect()),
             requested_groups: RefCell::default(),
             urgent: RefCell::default(),
@@ -175,23 +170,6 @@ impl Transfers {
         self.incomplete.borrow().is_empty()
     }
 
-    /// Returns whether every transfer is complete, apart from the superseded ones.
-    pub(super) fn permits_next_step(&self) -> bool {
-        self.incomplete.borrow().iter().all(|&index| self.is_superseded(index))
-    }
-
-    /// Returns whether `next`, which follows an early catch-up, supersedes every incomplete transfer.
-    pub(super) fn are_superseded_in(&self, next: &Configuration) -> bool {
-        let superseded = next.list_superseded_transfers();
-        let is_superseded =
-            |&index: &usize| superseded.contains_key(&self.get_transfer(index).shard);
-        self.incomplete.borrow().iter().all(is_superseded)
-    }
-
-    fn is_superseded(&self, index: usize) -> bool {
-        self.superseded.get(&self.get_transfer(index).shard) == Some(&index)
-    }
-
     /// Returns whether a planned change may be proposed. It cancels the mirrors, or keeps them.
     pub(super) fn has_only_mirrors_left(&self) -> bool {
         self.incomplete.borrow().iter().all(|&index| self.get_transfer(index).is_mirror())
@@ -217,8 +195,7 @@ impl Transfers {
 
     /// Waits until the announced copy of the group of `table` is complete, and takes it over from an ended lease.
     pub(super) async fn complete_mirrored_group(&self, table: NodeId) -> Result<(), JoinError> {
-        let transfer = self.find_transfer(table).expect("the shard has a mirror");
-        let (fabric, group) = (&self.lease.fabric, self.get_group(transfer, table));
+        let (fabric, group) = (&self.lease.fabric, self.get_urgent_group(table));
         loop {
             match group.read_state().await? {
                 GroupState::Complete => break,
@@ -266,17 +243,13 @@ impl Transfers {
     }
 
     fn can_request_group(&self, table: NodeId) -> bool {
-        let fills_group =
-            |it: &Transfer| matches!(it.purpose, Purpose::Replicate | Purpose::CatchUp);
-        self.find_transfer(table).is_some_and(fills_group) && !self.is_writable(table)
+        self.find_transfer(table).is_some_and(|it| it.purpose == Purpose::Replicate)
+            && !self.is_writable(table)
     }
 
     /// Queues the group of `node`, which has a mark, ahead of those that only writers wait for.
     pub(super) fn prioritize_copy(&self, node: NodeId) {
         let table = node.get_table();
-        if !self.can_request_group(table) {
-            return;
-        }
         self.requested_groups.borrow_mut().entry(table).or_insert(false);
         let mut urgent = self.urgent.borrow_mut();
         urgent.retain(|&other| other != table);
@@ -293,36 +266,19 @@ impl Transfers {
         self.by_shard.get(&shard).map(|&index| self.get_transfer(index))
     }
 
-    /// Returns the transfer of `shard`, and the one that it supersedes.
-    fn list_shard_transfers(&self, shard: usize) -> impl Iterator<Item = usize> {
-        [&self.by_shard, &self.superseded].into_iter().filter_map(move |it| it.get(&shard).copied())
-    }
-
-    /// Returns the copies that a write to the group of `table` waits for.
-    fn list_urgent_copies(&self, table: NodeId) -> impl Iterator<Item = GroupCopy<'_>> {
-        let indexes = self.list_shard_transfers(self.lease.configuration.geometry.get_shard(table));
-        let skips_mirror = self.lease.fabric.has_bug(SeededBug("write-before-early-catch-up"));
-        let transfers = indexes.map(|index| self.get_transfer(index));
-        let transfers = transfers.filter(move |it| !(skips_mirror && it.is_mirror()));
-        transfers.map(move |transfer| self.get_group(transfer, table))
+    /// A shard that writers wait for has one transfer. A staged shard has two.
+    fn get_urgent_group(&self, table: NodeId) -> GroupCopy<'_> {
+        self.get_group(self.find_transfer(table).expect("the shard has a transfer"), table)
     }
 
     fn get_group<'a>(&'a self, transfer: &'a Transfer, table: NodeId) -> GroupCopy<'a> {
-        let (lease, lease_tables) = (&self.lease, &self.lease_tables);
-        let superseded = self.superseded.get(&transfer.shard).filter(|_| transfer.is_mirror());
-        let backup_transfer = superseded.map(|&index| self.get_transfer(index));
-        GroupCopy { lease, lease_tables, transfer, backup_transfer, table }
+        GroupCopy { lease: &self.lease, lease_tables: &self.lease_tables, transfer, table }
     }
 
     fn mark_complete(&self, index: usize) {
         self.incomplete.borrow_mut().remove(&index);
-        let Transfer { shard, purpose, .. } = *self.get_transfer(index);
-        let is_filled = |index| {
-            !self.incomplete.borrow().contains(&index) && !self.get_transfer(index).is_move()
-        };
-        if matches!(purpose, Purpose::Replicate | Purpose::CatchUp)
-            && self.list_shard_transfers(shard).all(is_filled)
-            && !self.is_writable[shard].replace(true)
+        let transfer = self.get_transfer(index);
+        if transfer.purpose == Purpose::Replicate && !self.is_writable[transfer.shard].replace(true)
         {
             self.unwritable_count.update(|count| count - 1);
         }
@@ -354,11 +310,8 @@ impl Transfers {
                 .copied()
                 .take(MAX_WATCHED_GROUPS)
                 .collect();
-            let read_state = async |table: &NodeId| {
-                let reads = self.list_urgent_copies(*table).map(async |it| it.read_state().await);
-                let states = try_join_all(reads).await?;
-                Ok::<_, JoinError>(states.into_iter().max().expect("the shard has a transfer"))
-            };
+            let read_state =
+                async |table: &NodeId| self.get_urgent_group(*table).read_state().await;
             let states = try_join_all(tables.iter().map(read_state)).await?;
             self.unclaimed.borrow_mut().clear();
             for (table, state) in tables.into_iter().zip(states) {
@@ -382,16 +335,14 @@ impl Transfers {
             if self.is_writable(table) {
                 continue;
             }
-            let copies = self.list_urgent_copies(table).map(async |it| it.complete_group().await);
-            let node_counts = try_join_all(copies).await?;
+            let copy = self.get_urgent_group(table);
+            let node_count = copy.complete_group().await?;
             drop(suspension);
-            if !node_counts.contains(&None) {
+            if node_count.is_some() {
                 self.lease.fabric.count_event("group_copied_for_writer");
                 self.mark_group_copied(table);
             }
-            for (copy, node_count) in self.list_urgent_copies(table).zip(node_counts) {
-                self.wait_for_target(copy.transfer, node_count.unwrap_or(0)).await;
-            }
+            self.wait_for_target(copy.transfer, node_count.unwrap_or(0)).await;
         }
     }
 
@@ -414,9 +365,8 @@ impl Transfers {
     }
 
     /// Learns which transfers are complete. Of the others, it returns those whose copy lock no live
-    /// lease has, each with its lock word, and the number of the rest. The superseded ones count only if no other is left.
+    /// lease has, each with its lock word, and the number of the rest.
     async fn update_progress(&self) -> Result<(Vec<(usize, u64)>, usize), JoinError> {
-        let counts_superseded = self.permits_next_step();
         let indexes: Vec<_> = self.incomplete.borrow().iter().copied().collect();
         let transfers: Vec<_> = indexes.iter().map(|&index| *self.get_transfer(index)).collect();
         let progress = self.lease.to_partial().read_progress(&transfers).await?;
@@ -424,7 +374,6 @@ impl Transfers {
         for (index, progress) in indexes.into_iter().zip(progress) {
             match progress.lock_holder {
                 _ if progress.is_complete => self.mark_complete(index),
-                _ if self.is_superseded(index) && !counts_superseded => {}
                 Some(holder) if self.lease_tables.check_live(holder).await? => locked_count += 1,
                 holder => unlocked.push((index, holder.map_or(0, |lease| lease.0))),
             }
@@ -437,12 +386,12 @@ impl Transfers {
     pub(super) async fn run_background_step(&self, is_turn: bool) -> Result<bool, JoinError> {
         let (mut unlocked, locked_count) = self.update_progress().await?;
         let live_count = self.lease_tables.count_live().await?;
-        if self.lease.configuration.has_moves() {
+        // A configuration with a move or a mirror has no other kind of transfer.
+        let first = self.get_transfer(0);
+        if first.is_move() {
             return self.run_moves(live_count, is_turn).await;
         }
-        // Beside a mirror, only superseded transfers are incomplete.
-        let Some(&(first, _)) = unlocked.first() else { return Ok(false) };
-        let interval = if self.get_transfer(first).is_mirror() {
+        let interval = if first.is_mirror() {
             // All workers choose among the same transfers, so the limit also holds if they choose at the same time.
             let limit = self.get_mirror_limit();
             unlocked.truncate(limit.saturating_sub(locked_count));
@@ -476,7 +425,6 @@ impl Transfers {
     async fn run_moves(&self, live_count: usize, is_turn: bool) -> Result<bool, JoinError> {
         let (fabric, mut indexes) =
             (&self.lease.fabric, Vec::from_iter(self.incomplete.borrow().clone()));
-        indexes.retain(|&index| self.get_transfer(index).is_move());
         let share = (2 * indexes.len() + fabric.choose_index(live_count)) / live_count;
         let first = fabric.choose_index(indexes.len().max(1));
         indexes.rotate_left(first);

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{Either, join_all, select, try_join4, try_join5};
 
 use super::acceptor::AcceptorState;
-use super::admission::{CatchUps, check_usable_link, prepare_catch_up, prepare_readmission};
+use super::admission::{CatchUps, check_usable_link, prepare_readmission};
 use super::avoidance::Avoidance;
 use super::change::{Change, Room};
 use super::configuration::{Configuration, EvictedServer, Transfer};
@@ -22,7 +22,7 @@ use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
-use super::metadata::{ACCEPTOR_WORD, Proposal};
+use super::metadata::ACCEPTOR_WORD;
 use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
 use super::slowness::{check_slow_candidate, watch_for_slow_members};
@@ -40,14 +40,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
-/// this after the re-replication, or after the eviction for an early catch-up.
+/// this after the re-replication.
 const READMISSION_DELAY: Duration = Duration::from_millis(1500);
 /// A readmission and a round of moves wait at most this long for the workers to clear their backlogs,
 /// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
 const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
 const MAX_MOVE_WAIT: Duration = Duration::from_secs(8);
-/// The copies that an early catch-up has superseded go on if its moves have not begun this long after their proposal.
-const MAX_SUPERSEDED_WAIT: Duration = Duration::from_secs(5);
 /// The sessions take writes for at least this long between two planned changes, and report their backlogs meanwhile.
 const MIN_SESSION_TIME: Duration = Duration::from_millis(400);
 /// The mean time between two looks at the reports of backlogs, by any workers.
@@ -231,7 +229,7 @@ impl Upkeep {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         let has_mirrors = configuration.transfers.iter().any(Transfer::is_mirror);
         let skips_copies = has_mirrors && fabric.has_bug(SeededBug("move-lowers-copy-count"));
-        let has_worked = !skips_copies && self.run_transfers(Transfers::permits_next_step).await?;
+        let has_worked = !skips_copies && self.run_transfers().await?;
         if let Some(seal) = &configuration.seal {
             self.wait_for_sessions().await?;
             self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
@@ -248,64 +246,22 @@ impl Upkeep {
             let change = if has_mirrors { Change::StartMoves } else { Change::Advance };
             self.propose_unless_proposing(change);
         }
-        if !self.has_moves && !self.transfers.has_only_mirrors_left() {
-            // The change may wait for scratch slots, whose leases wait for writable shards.
-            fabric.sleep(MAX_SUPERSEDED_WAIT).await;
-            self.run_transfers(Transfers::are_complete).await?;
-        }
         Ok(())
     }
 
-    /// Does this worker's share of the transfers until `is_done`. Returns whether its last step has completed one.
-    async fn run_transfers(&self, is_done: fn(&Transfers) -> bool) -> Result<bool, JoinError> {
+    /// Does this worker's share of the transfers until all are complete. Returns whether its last step has completed one.
+    async fn run_transfers(&self) -> Result<bool, JoinError> {
         let (mut is_turn, mut has_worked) = (false, false);
-        while !is_done(&self.transfers) {
+        while !self.transfers.are_complete() {
             if self.transfers.run_background_step(std::mem::take(&mut is_turn)).await? {
                 has_worked = true;
-            } else if !is_done(&self.transfers) {
+            } else if !self.transfers.are_complete() {
                 let interval = TRANSFER_POLL_INTERVAL + self.lease.fabric.get_round_trip();
                 self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
                 (is_turn, has_worked) = (true, false);
             }
         }
         Ok(has_worked)
-    }
-
-    /// Probes the stale members while their replicas are being replaced, until this worker has a proposal. It proposes
-    /// an early catch-up once those that have returned make all remaining copies unnecessary.
-    async fn readmit_stale_members(&self, joiner: &Joiner) -> Result<(), JoinError> {
-        let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
-        let wait_for_probe = async || {
-            fabric.sleep(self.started_at + READMISSION_DELAY - fabric.get_time()).await;
-            self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
-            self.wait_for_backlogs(MAX_READMISSION_WAIT).await
-        };
-        let probe = async |(index, evicted): (usize, &EvictedServer)| {
-            configuration.find_stale_member(evicted.incarnation)?;
-            let address = &joiner.locate_evicted(&self.lease, evicted).await;
-            let incarnation = prepare_catch_up(&self.lease, address).await.ok()??;
-            let is_usable = self.check_candidate(joiner, index, address).await.ok()?;
-            is_usable.then(|| (evicted.address.clone(), incarnation))
-        };
-        while self.proposal.borrow().is_none()
-            && let Either::Right((result, _)) =
-                select(pin!(self.wait_for_transfers()), pin!(wait_for_probe())).await
-        {
-            result?;
-            let servers = join_all(configuration.evicted_servers.iter().enumerate().map(probe));
-            let servers = servers.await.into_iter().flatten().collect();
-            let change = Change::CatchUp { servers, adds_shards: false, is_early: true };
-            if !self.transfers.has_only_mirrors_left()
-                && Proposal::can_store(&change)
-                && configuration
-                    .apply(&change)
-                    .is_ok_and(|it| self.transfers.are_superseded_in(&it))
-            {
-                fabric.count_event("early_catch_up_proposed");
-                self.propose_unless_proposing(change);
-            }
-        }
-        Ok(())
     }
 
     /// Returns whether the evicted server at `index`, which runs at `address`, is fast enough and has no veto.
@@ -344,9 +300,6 @@ impl Upkeep {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         joiner.readmission_backoff.record_configuration(&self.lease);
         let relocation = joiner.agreed_addresses.prepare_relocation(&self.lease).await;
-        if relocation.is_none() && configuration.permits_early_catch_up() {
-            self.readmit_stale_members(joiner).await?;
-        }
         self.wait_for_transfers().await;
         if let Some(change) = relocation {
             self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;

@@ -229,13 +229,9 @@ impl Session {
     /// Returns whether a recovery would take `node` from a former backup until the copy of its group is complete.
     pub(crate) fn needs_copy_before_rollback(&self, node: NodeId) -> bool {
         let configuration = &self.lease.configuration;
-        let shard = configuration.geometry.get_shard(node);
-        // An early catch-up announces no copy, so only a writable group is known to be on its mirror.
-        let has_mirror = self.get_mirror(node).is_some()
-            && !self.fabric.has_bug(SeededBug("roll-back-before-early-catch-up"));
         !self.supervisor.is_writable(node)
             && self.has_backup(node)
-            && (configuration.find_backup_removal(shard).is_some() || has_mirror)
+            && configuration.find_backup_removal(configuration.geometry.get_shard(node)).is_some()
             && !self.fabric.has_bug(SeededBug("roll-back-before-copy"))
     }
 

@@ -4,12 +4,8 @@
 //! [`WRITTEN`](farleaf_layout::lock_word::WRITTEN) afterwards. No other replica has that record. So a stale replica is
 //! forgotten as soon as the replicas of its shard change again, and also once its catch-up has begun, which may be
 //! cancelled at any point.
-//!
-//! A catch-up is *early* if that backup may still be incomplete. The shard then has both transfers, and a group takes no
-//! write until it is on both targets. The returning member stays a former member until its move, since a recovery
-//! would need its replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use farleaf_fabric::Incarnation;
 
@@ -33,35 +29,6 @@ impl Configuration {
         is_tracked
     }
 
-    /// Returns whether a stale member may return while the transfers are incomplete. The missing backups of other shards
-    /// would need its extents.
-    pub(crate) fn permits_early_catch_up(&self) -> bool {
-        !self.stale_members.is_empty()
-            && self.has_all_backups()
-            && self.transfers.iter().all(|it| it.purpose == Purpose::Replicate)
-    }
-
-    pub(super) fn list_mirrored_shards(&self) -> BTreeSet<usize> {
-        self.transfers.iter().filter(|it| it.is_mirror()).map(|it| it.shard).collect()
-    }
-
-    /// Returns the index of each transfer to a backup that an early catch-up is to replace, by shard.
-    pub(crate) fn list_superseded_transfers(&self) -> BTreeMap<usize, usize> {
-        let successors = self.transfers.iter().filter(|it| it.is_mirror() || it.is_move());
-        let shards: BTreeSet<_> = successors.map(|it| it.shard).collect();
-        let transfers = self.transfers.iter().enumerate();
-        let superseded =
-            transfers.filter(|(_, it)| it.fills_replica() && shards.contains(&it.shard));
-        superseded.map(|(index, transfer)| (transfer.shard, index)).collect()
-    }
-
-    /// Returns whether `member` is in an early catch-up. A change that cancels the catch-up removes that member
-    /// again. Its extents would otherwise count as free, although they hold former replicas.
-    pub(super) fn is_provisional_member(&self, member: usize) -> bool {
-        self.find_former_member(self.members[member].incarnation).is_some()
-            && self.shards.iter().all(|shard| shard.get_role(member).is_none())
-    }
-
     /// Makes a stale member a member again, and its replicas mirrors. Every shard has a backup, so the mirrors of
     /// other members go on.
     pub(super) fn start_catch_up(
@@ -76,7 +43,7 @@ impl Configuration {
         let StaleMember { member, replicas, .. } = self.stale_members.remove(position);
         let index = self.members.len();
         self.insert_member(Member { address: address.to_owned(), is_draining: false, ..member })?;
-        let mirrored = self.list_mirrored_shards();
+        let mirrored: BTreeSet<_> = self.transfers.iter().map(|it| it.shard).collect();
         for (shard, extent) in replicas {
             let primary = self.shards[shard].primary.get_member_index();
             if !mirrored.contains(&shard) && !self.is_same_domain(primary, index) {

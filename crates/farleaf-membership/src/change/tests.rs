@@ -288,33 +288,6 @@ fn a_readmission_forgets_the_earlier_replicas_of_its_shards_only_if_its_own_are_
 }
 
 #[test]
-fn a_change_that_cancels_an_early_catch_up_removes_the_returned_member() {
-    let pool = create_pool(&[64 << 20; 6]);
-    let Member { address, incarnation, .. } = pool.members[0].clone();
-    let servers = vec![(address, incarnation)];
-    let catch_up = Change::CatchUp { servers, adds_shards: false, is_early: true };
-    let pool = pool.apply(&create_eviction(0)).unwrap().apply(&catch_up).unwrap();
-    let recovery = Change::Recover {
-        owner: 1,
-        missing_mask: 1,
-        successors: Vec::new(),
-        has_all_shards: false,
-        is_epoch_unused: false,
-    };
-    let moving = pool.apply(&Change::StartMoves).unwrap();
-    for configuration in [&pool, &moving] {
-        assert!(configuration.find_member(incarnation).is_some());
-        for change in [&create_eviction(0), &recovery] {
-            let next = configuration.apply(change).unwrap();
-            assert_eq!(next.find_member(incarnation), None, "{change:?}");
-            assert_eq!(next.find_former_member(incarnation), Some(0), "{change:?}");
-        }
-    }
-    let next = moving.apply(&Change::Advance).unwrap().apply(&create_eviction(0)).unwrap();
-    assert!(next.find_member(incarnation).is_some());
-}
-
-#[test]
 fn backups_go_first_to_the_shards_without_a_copy_on_a_former_member() {
     let mut pool = create_pool(&[64 << 20; 5]);
     for _ in 0..2 {
@@ -385,5 +358,34 @@ fn every_shard_has_a_backup_after_the_recovery_of_a_pool_without_a_reserve() {
             let degraded_count = recovered.shards.iter().filter(|it| !it.has_backup()).count();
             assert_eq!(degraded_count, 0, "members {pair:?} of {capacities:?}");
         }
+    }
+}
+
+/// A proposal that one release has stored must be readable by the other. New variants go at the end.
+#[test]
+fn changes_keep_the_bytes_of_level_4() {
+    let (address, incarnation) = ("m".to_owned(), Incarnation(5));
+    let seal = Seal { first_shard: 7, drained_address: Some(address.clone()) };
+    let successor = Successor { member: 1, address: None, incarnation, extent_count: 9 };
+    let recovery = Change::Recover {
+        owner: 4,
+        missing_mask: 2,
+        successors: vec![successor],
+        has_all_shards: true,
+        is_epoch_unused: false,
+    };
+    let changes: [(Change, &[u8]); 6] = [
+        (Change::Evict { member_mask: 6 }, &[0, 6]),
+        (recovery, &[9, 4, 2, 1, 1, 0, 5, 9, 1, 0]),
+        (Change::SealShards(seal), &[13, 7, 1, 1, b'm']),
+        (Change::Upgrade, &[15]),
+        (Change::AssignZones(ZoneAssignment::new(&[None, None])), &[16, 1, 0, 2, 0, 0]),
+        (
+            Change::CatchUp { servers: vec![(address, incarnation)], adds_shards: true },
+            &[17, 1, 1, b'm', 5, 1],
+        ),
+    ];
+    for (change, bytes) in changes {
+        assert_eq!(postcard::to_stdvec(&change).unwrap(), bytes, "{change:?}");
     }
 }

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use farleaf_fabric::{Purpose, SeededBug};
 use farleaf_membership::add_server;
-use farleaf_memory::PlannedStop;
-use farleaf_pool::layout::NODE_BYTES;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{
     BenchmarkOptions, Cluster, Crash, Cut, Direction, DiskOptions, HostId, Image, NetworkProfile,
@@ -238,42 +236,29 @@ fn a_server_that_was_away_for_5_s_gets_little_more_than_what_was_written_meanwhi
     runner.wait_for_summary(&mut cluster).unwrap();
 }
 
-/// The re-replication of this server would take 25 s.
+/// Of three members, one pauses and returns at several stages of its re-replication. Another pauses as soon as the first is admitted.
 #[test]
-fn a_large_server_catches_up_without_waiting_for_its_re_replication() {
-    const SERVER_COUNT: usize = 4;
-    let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Fast);
-    (options.server_count, options.capacity_bytes) = (SERVER_COUNT, 32 << 30);
-    options.fleet.overrides = vec!["depot_count = 8".to_owned()];
-    (options.fleet.worker_count, options.fleet.entry_count) = (4, 1_000_000);
-    options.fleet.write_timeout = Duration::from_secs(5);
-    let (mut cluster, _) = options.load_cluster().unwrap();
-    let runner = options.start_workers(&mut cluster).unwrap();
-    runner.start_step(&mut cluster, 300_000.0, [Duration::ZERO, Duration::from_secs(10)]);
-    cluster.run_for(Duration::from_secs(1));
-    let before = cluster.get_status().unwrap();
-    let memory = cluster.network.get_memory(ABSENT).unwrap().clone();
-    let mut stop = PlannedStop::new(cluster.network.get_time());
-    while !stop.poll_completion(&memory, cluster.network.get_time()) {
-        cluster.run_for(Duration::from_millis(1));
+fn a_server_that_returns_during_its_re_replication_never_leaves_one_member() {
+    for (absence_ms, other) in [0, 1500, 2000, 2500].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let mut cluster = Cluster::new(1, create_options(None, 768));
+        let workers = cluster.connect_workers(2);
+        load_entries(&mut cluster, workers[0], 0..1000);
+        cluster.network.set_server_paused(ServerId(0), true);
+        cluster.wait_until(|it| it.network.get_event_count("eviction_chosen") > 0);
+        cluster.run_for(Duration::from_millis(absence_ms));
+        cluster.network.set_server_paused(ServerId(0), false);
+        cluster.wait_until(|it| it.network.get_event_count("admission_chosen") > 0);
+        cluster.run_for(Duration::from_millis(20));
+        let degraded_count = cluster.get_status().unwrap().degraded_shards;
+        cluster.network.set_server_paused(ServerId(other), true);
+        cluster.run_for(Duration::from_secs(1));
+        let member_count = cluster.get_status().unwrap().memory_servers.len();
+        assert_eq!(
+            (degraded_count, member_count.min(2)),
+            (0, 2),
+            "after {absence_ms} ms, server {other}"
+        );
+        cluster.network.set_server_paused(ServerId(other), false);
+        assert_eq!(cluster.finish().entries, 1000);
     }
-    let image = cluster.network.stop_server(ABSENT);
-    cluster.run_for(Duration::from_secs(5));
-    let after = cluster.get_status().unwrap();
-    cluster.network.resume_server(ABSENT, image.as_ref());
-    let returned_at = cluster.network.get_time();
-    cluster.wait_until(|it| it.network.get_memory(ABSENT).unwrap().is_ready());
-    let catch_up_time = cluster.network.get_time() - returned_at;
-    RequiredEvent::new("node_caught_up").observe_network(&cluster.network);
-    let copied_bytes = cluster.network.get_event_count("node_caught_up") * NODE_BYTES as u64;
-    let written_bytes = (after.used_bytes - before.used_bytes) / SERVER_COUNT as u64;
-    eprintln!(
-        "{copied_bytes} bytes copied, {written_bytes} written, ready after {catch_up_time:?}"
-    );
-    assert!(2 * copied_bytes < 3 * written_bytes && catch_up_time < Duration::from_secs(3));
-    let shard_count =
-        before.memory_servers[0].primary_shards + before.memory_servers[0].backup_shards;
-    let count_events = |name| cluster.network.get_event_count(name);
-    assert!(count_events("shard_replicated") + count_events("shard_mirrored") < shard_count / 3);
-    assert_eq!(runner.wait_for_summary(&mut cluster).unwrap().failed_count, 0);
 }

@@ -1,7 +1,6 @@
 //! The copies on an evicted member, when another member is lost before they are replaced.
 
 mod commit_marks;
-mod early_returns;
 mod large_values;
 mod locked_leaves;
 mod outdated_replicas;
