@@ -19,7 +19,7 @@ const DEFAULT_SCAN_COUNT: usize = 10;
 /// Bounds the time for which a pattern can occupy the thread.
 const MAX_SCAN_COUNT: usize = 4096;
 /// Tools send `DBSIZE` when they connect, so it must answer in time on an index of any size.
-const MAX_EXACT_SIZE: u64 = 1_200_000;
+const MAX_EXACT_SIZE: u64 = 1_000_000;
 const OTHER_TYPES: [&str; 5] = ["hash", "list", "set", "stream", "zset"];
 
 /// Returns the request of `command`, and the plan of its reply if the response alone does not determine that.

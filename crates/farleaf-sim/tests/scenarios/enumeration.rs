@@ -23,7 +23,7 @@ pub fn count_entries(
     }
 }
 
-fn list_keys(
+pub fn list_keys(
     cluster: &mut Cluster,
     worker: HostId,
     range: KeyRange,
@@ -96,6 +96,24 @@ fn an_estimate_of_uneven_leaves_is_close_and_its_cost_is_bounded() {
         );
         assert!(verb_count < 400, "verb_count is {verb_count}");
     }
+}
+
+#[test]
+fn a_count_of_mixed_sizes_is_exact_up_to_its_limit_and_close_beyond() {
+    let mut cluster = Cluster::new(1, create_options(None, 128));
+    let worker = cluster.connect_worker();
+    // Each group has a few leaves of many small entries, and many leaves of a few large ones.
+    for start in (0..100_000).step_by(1000) {
+        let mut entries = Entries::default();
+        let get_value = |index| &[0; 900][..if index % 1000 < 900 { 0 } else { 900 }];
+        (start..start + 1000).for_each(|index| entries.push(&create_key(index), get_value(index)));
+        cluster.execute(worker, Request::Load(entries)).unwrap();
+    }
+    let mut count_all = |exact_limit| count_entries(&mut cluster, worker, ALL_KEYS, exact_limit);
+    (0..5).for_each(|_| assert_eq!(count_all(100_000), (100_000, true)));
+    let estimates = Vec::from_iter([0, 30_000].repeat(10).into_iter().map(|it| count_all(it).0));
+    let close_count = estimates.iter().filter(|it| it.abs_diff(100_000) <= 5000).count();
+    assert!(close_count >= 17, "{estimates:?}");
 }
 
 #[test]

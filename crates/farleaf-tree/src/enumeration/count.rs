@@ -3,7 +3,8 @@
 //! Both kinds cut the range at the fences of inner nodes and scan the parts. Any cuts partition the range, so a stale
 //! fence costs time or precision, and never biases a count. Pages descend, so that they do not chase a growing tail.
 
-use std::mem;
+use std::cell::Cell;
+use std::{iter, mem};
 
 use farleaf_fabric::SeededBug;
 use futures::StreamExt;
@@ -20,8 +21,21 @@ const SHORT_PAGE_ENTRIES: usize = 512;
 const LONG_PAGE_ENTRIES: usize = 4096;
 /// The requests of a worker share this limit on their parallel pages equally, but each may read one.
 const MAX_PARALLEL_ENTRIES: usize = 64 << 10;
-/// An estimate reads this many nodes of each level.
-const SAMPLE_COUNT: usize = 64;
+/// An estimate reads this many nodes of each level, and more while its error is too large.
+const MIN_SAMPLE_COUNT: usize = 64;
+const MAX_SAMPLE_COUNT: usize = 8192;
+/// 19 of 20 estimates are within twice this fraction of the count.
+const MAX_STANDARD_ERROR: f64 = 0.025;
+/// A leaf has up to a tenth as many entries. A smaller sample says too little about leaves that it has missed.
+const MIN_SAMPLED_ENTRIES: f64 = 4096.0;
+
+struct Sample {
+    entry_count: f64,
+    /// The number of entries of the range for which each sampled one stands.
+    scale: f64,
+    /// The variance of the estimate, divided by the square of the estimate.
+    relative_variance: f64,
+}
 
 impl Enumerator {
     /// Runs a [`Request::Count`](crate::Request::Count). `span` is `None` for an empty range.
@@ -31,49 +45,104 @@ impl Enumerator {
         mut span: Option<Span>,
         exact_limit: u64,
     ) -> Result<Response, Error> {
-        let (mut count, mut needs_estimate) = (0, exact_limit < u64::MAX);
+        let count = Cell::new(0);
         while let Some(whole) = span {
-            let limit = if count == 0 { SHORT_PAGE_ENTRIES } else { LONG_PAGE_ENTRIES };
+            let limit = if count.get() == 0 { SHORT_PAGE_ENTRIES } else { LONG_PAGE_ENTRIES };
             let (page, rest) = self.read_page(id, whole, true, limit).await?;
-            count += page.len() as u64;
+            count.update(|count| count + page.len() as u64);
             let is_skipped = self.routes.fabric.has_bug(SeededBug("count-first-page"));
-            let Some(rest) = rest.filter(|_| !is_skipped) else { break };
-            if mem::take(&mut needs_estimate) {
-                let (estimate, is_exact) = self.estimate_entries(id, rest.clone()).await?;
-                if is_exact || count + estimate > exact_limit {
-                    return Ok(Response::Count { count: count + estimate, is_exact });
+            let Some(mut rest) = rest.filter(|_| !is_skipped) else { break };
+            if count.get() <= exact_limit {
+                // Each part but the lowest has the leaves of one parent.
+                let mut parts = self.cut_span(id, rest, 2).await;
+                rest = parts.pop().expect("a span has a part");
+                let mut parts = parts.into_iter();
+                let next_parts =
+                    iter::from_fn(|| (count.get() <= exact_limit).then(|| parts.next())?);
+                let add_part = async |part| {
+                    let part_count = self.count_part(id, part, LONG_PAGE_ENTRIES).await?;
+                    count.update(|count| count + part_count);
+                    Ok(())
+                };
+                self.map_parts(next_parts, LONG_PAGE_ENTRIES, add_part).await?;
+                if let Some(uncounted) = parts.next() {
+                    rest.high = uncounted.high;
                 }
             }
-            // Each part but the lowest has the leaves of one parent.
-            let mut parts = self.cut_span(id, rest, 2).await;
-            span = parts.pop();
-            count += self.count_parts(id, parts, LONG_PAGE_ENTRIES).await?;
+            // Only counted entries prove that the range has more than `exact_limit`.
+            if count.get() > exact_limit {
+                let (estimate, is_exact) = self.estimate_entries(id, rest).await?;
+                return Ok(Response::Count { count: count.get() + estimate, is_exact });
+            }
+            span = Some(rest);
         }
-        Ok(Response::Count { count, is_exact: true })
+        Ok(Response::Count { count: count.get(), is_exact: true })
     }
 
-    /// Returns the estimate for `span`, and whether the sample has had all of its leaves.
+    /// Returns the estimate for `span`, and whether a sample has had all of its leaves. It is the mean of samples, weighted
+    /// by their sizes.
     async fn estimate_entries(&self, id: RequestId, span: Span) -> Result<(u64, bool), Error> {
         let root = self.retry_read(id, async || self.routes.read_node(ROOT).await).await;
-        let (mut parts, mut scale) = (vec![span], 1.0);
-        for level in (1..=root.map_or(1, |root| root.level)).rev() {
-            let cut_part = async |part| Ok(self.cut_span(id, part, level).await);
-            parts = self.map_parts(parts, SHORT_PAGE_ENTRIES, cut_part).await?.concat();
-            if parts.len() > SAMPLE_COUNT {
-                scale *= parts.len() as f64 / SAMPLE_COUNT as f64;
-                parts = self.choose_sample(&parts);
+        let (root_level, mut sample_count) = (root.map_or(1, |root| root.level), MIN_SAMPLE_COUNT);
+        let (mut total_count, mut entry_count, mut sum, mut variance) = (0, 0.0, 0.0, 0.0);
+        loop {
+            let sample = self.read_sample(id, span.clone(), root_level, sample_count).await?;
+            if sample.scale == 1.0 {
+                return Ok((sample.entry_count as u64, true));
             }
+            let weighted_estimate = sample.entry_count * sample.scale * sample_count as f64;
+            total_count += sample_count;
+            entry_count += sample.entry_count;
+            sum += weighted_estimate;
+            variance += sample.relative_variance * weighted_estimate.powi(2);
+            let growth = (variance / (sum * MAX_STANDARD_ERROR).powi(2))
+                .max(MIN_SAMPLED_ENTRIES / entry_count);
+            let needed_count = ((total_count as f64 * growth) as usize).min(MAX_SAMPLE_COUNT);
+            if needed_count <= total_count {
+                return Ok(((sum / total_count as f64).round() as u64, false));
+            }
+            sample_count = (needed_count - total_count).max(MIN_SAMPLE_COUNT);
         }
-        let count = self.count_parts(id, parts, SHORT_PAGE_ENTRIES).await?;
-        Ok(((count as f64 * scale).round() as u64, scale == 1.0))
     }
 
-    /// Returns one random part from each of [`SAMPLE_COUNT`] equal strata of `parts`.
-    fn choose_sample(&self, parts: &[Span]) -> Vec<Span> {
+    /// Keeps at most `sample_count` parts of `span` at each level, and counts the last ones.
+    async fn read_sample(
+        &self,
+        id: RequestId,
+        span: Span,
+        root_level: u8,
+        sample_count: usize,
+    ) -> Result<Sample, Error> {
+        let (mut parts, mut scale, mut relative_variance) = (vec![span], 1.0, 0.0);
+        let mut is_sampled = false;
+        for level in (1..=root_level).rev() {
+            let cut_part = async |part| Ok(self.cut_span(id, part, level).await);
+            let cuts = self.map_parts(parts, SHORT_PAGE_ENTRIES, cut_part).await?;
+            if is_sampled {
+                let lengths = Vec::from_iter(cuts.iter().map(|it| it.len() as u64));
+                relative_variance += get_relative_variance(&lengths);
+            }
+            parts = cuts.concat();
+            is_sampled = parts.len() > sample_count;
+            if is_sampled {
+                scale *= parts.len() as f64 / sample_count as f64;
+                parts = self.choose_sample(&parts, sample_count);
+            }
+        }
+        let count_part = async |part| self.count_part(id, part, SHORT_PAGE_ENTRIES).await;
+        let counts = self.map_parts(parts, SHORT_PAGE_ENTRIES, count_part).await?;
+        if is_sampled {
+            relative_variance += get_relative_variance(&counts);
+        }
+        Ok(Sample { entry_count: counts.iter().sum::<u64>() as f64, scale, relative_variance })
+    }
+
+    /// Returns one random part from each of `sample_count` equal strata of `parts`.
+    fn choose_sample(&self, parts: &[Span], sample_count: usize) -> Vec<Span> {
         let choose_position =
             |stratum| stratum * parts.len() + self.routes.fabric.choose_index(parts.len());
-        (0..SAMPLE_COUNT)
-            .map(|stratum| parts[choose_position(stratum) / SAMPLE_COUNT].clone())
+        (0..sample_count)
+            .map(|stratum| parts[choose_position(stratum) / sample_count].clone())
             .collect()
     }
 
@@ -90,27 +159,19 @@ impl Enumerator {
         parts
     }
 
-    async fn count_parts(
-        &self,
-        id: RequestId,
-        parts: Vec<Span>,
-        page_limit: usize,
-    ) -> Result<u64, Error> {
-        let count_part = async |part| {
-            let (mut span, mut count) = (Some(part), 0);
-            while let Some(whole) = span {
-                let (page, rest) = self.read_page(id, whole, true, page_limit).await?;
-                (span, count) = (rest, count + page.len() as u64);
-            }
-            Ok(count)
-        };
-        Ok(self.map_parts(parts, page_limit, count_part).await?.into_iter().sum())
+    async fn count_part(&self, id: RequestId, part: Span, page_limit: usize) -> Result<u64, Error> {
+        let (mut span, mut count) = (Some(part), 0);
+        while let Some(whole) = span {
+            let (page, rest) = self.read_page(id, whole, true, page_limit).await?;
+            (span, count) = (rest, count + page.len() as u64);
+        }
+        Ok(count)
     }
 
     /// Runs `read_part` on as many of `parts` at a time as the share of this request has pages of `page_limit`.
     async fn map_parts<T>(
         &self,
-        parts: Vec<Span>,
+        parts: impl IntoIterator<Item = Span>,
         page_limit: usize,
         read_part: impl AsyncFn(Span) -> Result<T, Error>,
     ) -> Result<Vec<T>, Error> {
@@ -125,4 +186,11 @@ impl Enumerator {
             results.push(result?);
         }
     }
+}
+
+/// Estimates the variance of the sum of a stratified sample from the differences of neighboring strata, and divides it
+/// by the square of that sum.
+fn get_relative_variance(values: &[u64]) -> f64 {
+    let squares = values.windows(2).map(|pair| (pair[0].abs_diff(pair[1]) as f64).powi(2));
+    squares.sum::<f64>() / 2.0 / (values.iter().sum::<u64>().max(1) as f64).powi(2)
 }

@@ -107,7 +107,7 @@ pub enum Request {
     Count {
         /// The keys to count.
         range: KeyRange,
-        /// A range that has more than about this many entries is estimated from 64 of its leaves. With
+        /// A range that has more than this many entries is estimated from a sample of its leaves. With
         /// `u64::MAX` every count is exact.
         exact_limit: u64,
     },

@@ -43,8 +43,9 @@ impl Client {
         Ok(count)
     }
 
-    /// Estimates the result of [`Client::count`] from 64 leaves, in a time that hardly depends on the size of `range`.
-    /// The error is usually below 5%, and is 0 for a range that has no more leaves than that.
+    /// Estimates the result of [`Client::count`] from a sample of leaves, in a time that hardly depends on the size of `range`.
+    /// The sample has 64 leaves, or up to 8,192 if they are uneven. The error is usually below 5%, and is 0 for a range of
+    /// at most 64 leaves.
     pub async fn estimate_count(&self, range: impl IntoKeyRange) -> Result<u64, Error> {
         let request = Request::Count { range: range.into_key_range(), exact_limit: 0 };
         Ok(unwrap_count(self.execute(request).await?).0)
