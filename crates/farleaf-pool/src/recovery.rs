@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::{LeaseId, ReplyData, Ticket, Timestamp};
-use farleaf_membership::RELEASE_DELAY;
+use farleaf_membership::{RELEASE_DELAY, get_worker_tag};
 use futures::future::{LocalBoxFuture, join, join_all};
 use futures::{StreamExt, stream};
 
@@ -469,6 +469,18 @@ impl Session {
             self.fabric
                 .run_with_timeout(RELEASE_DELAY * 3 / 2, directory.updated.wait_until(has_room))
                 .await;
+        }
+    }
+
+    /// Waits until the earlier leases of this worker are settled, unless a shard takes no write. If the
+    /// worker left before, their claims, splits and merges would stay until another one runs.
+    pub async fn wait_for_own_settlements(&self) {
+        self.directory.refresh_table(self.directory.get_own_home()).await;
+        let is_own = |&id: &LeaseId| get_worker_tag(id) == get_worker_tag(self.lease.id);
+        for id in self.directory.list_ended().into_keys().filter(is_own) {
+            while self.is_fully_writable() && !self.check_stage(id, RecoveryStage::Settled).await {
+                self.fabric.sleep(ROLLBACK_TURN).await;
+            }
         }
     }
 

@@ -72,6 +72,10 @@ struct SessionControl {
     is_finished: Cell<bool>,
     /// The holders of the hot ranges are still joining a new epoch.
     awaits_rejoins: Cell<bool>,
+    /// The worker has had an earlier lease.
+    has_rejoined: bool,
+    /// The session has ended for a new epoch.
+    is_superseded: Cell<bool>,
     changed: Notify,
 }
 
@@ -144,6 +148,11 @@ pub struct Engine {
     previous_lease: Option<LeaseId>,
     previous_epoch: Option<Epoch>,
     is_closing: bool,
+    /// Whether the last session has ended for a new epoch. It has then left locks and claims, so a closing engine
+    /// joins again and recovers them.
+    is_superseded: bool,
+    /// Bounds the time for which a closing engine without requests joins again.
+    rejoin_timeout: Option<Sleep>,
 }
 
 impl Engine {
@@ -186,6 +195,8 @@ impl Engine {
             previous_lease: None,
             previous_epoch: None,
             is_closing: false,
+            is_superseded: false,
+            rejoin_timeout: None,
         }
     }
 
@@ -395,9 +406,15 @@ impl Engine {
     /// Returns `Ready` after a change of the phase.
     fn poll_phase(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let is_finished = self.is_closing && self.worker.pending.get_request_count() == 0;
+        let rejoins = is_finished && self.is_superseded && {
+            let timeout =
+                self.rejoin_timeout.get_or_insert_with(|| self.fabric.sleep(CLOSE_TIMEOUT));
+            self.is_superseded = Pin::new(timeout).poll(context).is_pending();
+            self.is_superseded
+        };
         match &mut self.phase {
             Phase::Closed => return Poll::Pending,
-            Phase::Joining(_) if is_finished => self.phase = Phase::Closed,
+            Phase::Joining(_) if is_finished && !rejoins => self.phase = Phase::Closed,
             Phase::Joining(join) => {
                 let lease = join.poll_unpin(context);
                 if self.joiner.get_last_error() == Some(JoinError::PoolLost) {
@@ -440,6 +457,7 @@ impl Engine {
                     session.lease.links.iter().for_each(|link| _ = link.ping());
                 }
                 ready!(end);
+                self.is_superseded = session.control.is_superseded.get();
                 self.attach_lookups(|_| true);
                 self.phase = start_joining(&self.joiner, &self.worker);
                 self.waiting.replace_requests(self.worker.pending.reset_running());
@@ -464,7 +482,10 @@ impl Engine {
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
         session.set_data_node_filter(is_leaf);
         let layers = Layers::start(self.worker.clone(), session, previous_lease);
-        let control = Rc::<SessionControl>::default();
+        let control = Rc::new(SessionControl {
+            has_rejoined: previous_lease.is_some(),
+            ..Default::default()
+        });
         tasks.get_spawner().spawn(drain_writes(layers.clone(), supervisor.clone()));
         if supervisor.expects_planned_change() {
             tasks.get_spawner().spawn(report_backlog(layers.context.clone(), supervisor.clone()));
@@ -599,6 +620,10 @@ async fn supervise_session(
 ) {
     let close = async {
         control.changed.wait_until(|| control.is_finished.get()).await;
+        if control.has_rejoined {
+            let settlements = layers.session.wait_for_own_settlements();
+            layers.fabric.run_with_timeout(CLOSE_TIMEOUT, settlements).await;
+        }
         layers.session.wait_for_free_slots().await;
         layers.fabric.run_with_timeout(CLOSE_TIMEOUT, layers.close()).await
     };
@@ -609,9 +634,8 @@ async fn supervise_session(
         // for a failure, and end the session before the other members have released the lease.
         Either::Left((Either::Left((Some(true), _)), _)) => lease.release().await,
         Either::Left((Either::Left((None, _)), _)) => layers.fabric.count_event("close_timed_out"),
-        Either::Right((end, _))
-            if !layers.is_closing.get() && end != SessionEnd::Reconfiguration =>
-        {
+        Either::Right((SessionEnd::Reconfiguration, _)) => control.is_superseded.set(true),
+        Either::Right((end, _)) if !layers.is_closing.get() => {
             layers.fabric.count_event("session_failed");
             tracing::warn!(lease = lease.id.0, "the session has ended: {end}");
         }

@@ -17,6 +17,7 @@ use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, ServerId, Workloa
 use farleaf_tree::{Cause, Error, Request};
 use fastrand::Rng;
 
+use crate::enumeration::list_keys;
 use crate::support::*;
 
 /// A server has 15 extents, so three servers have 15 shards, and four have 22.
@@ -410,4 +411,44 @@ fn random_removals_and_renewals_under_load_keep_every_promise() {
         return_count += cluster.network.get_event_count("return_chosen");
     }
     assert!(return_count >= 30, "{return_count} removals");
+}
+
+#[test]
+fn the_cursors_of_a_listing_are_exact_doubles_in_shards_that_were_removed_and_added() {
+    let mut cluster = create_cluster(1, 4, Some(8));
+    run_drain(&mut cluster).unwrap();
+    grow_pool(&mut cluster);
+    let worker = connect_spreading_worker(&mut cluster);
+    execute_all(&mut cluster, worker, create_puts(0..KEY_COUNT, 16));
+    let (mut keys, mut cursor) = list_keys(&mut cluster, worker, ALL_KEYS, 0);
+    while cursor != 0 && keys.len() <= KEY_COUNT as usize {
+        assert!(cursor < 1 << f64::MANTISSA_DIGITS, "cursor is {cursor}");
+        let page;
+        (page, cursor) = list_keys(&mut cluster, worker, ALL_KEYS, cursor);
+        keys.extend(page);
+    }
+    assert!(keys.into_iter().eq((0..KEY_COUNT).map(create_key)));
+}
+
+#[test]
+fn a_worker_that_closes_just_after_a_change_leaves_no_claim_of_its_earlier_leases() {
+    for seed in 0..8 {
+        let mut cluster = create_cluster(seed, 4, Some(8));
+        let (worker, mut puts) = (cluster.connect_worker(), create_puts(0..u64::MAX, 16));
+        execute_all(&mut cluster, worker, puts.by_ref().take(100));
+        let drain = start_drain(&mut cluster, 0);
+        let mut is_draining = true;
+        while is_draining {
+            is_draining = cluster.network.is_host_running(drain);
+            // Odd seeds close the worker before it has joined the last epoch.
+            if is_draining || seed % 2 == 0 {
+                let tag = cluster.submit(worker, puts.next().unwrap());
+                cluster.wait_until(|it| !it.is_pending(tag));
+            }
+        }
+        cluster.close_worker(worker);
+        cluster.wait_for_exit(&[worker]);
+        let report = cluster.check_pool();
+        assert!(report.ok && report.leaked_nodes + report.locked_nodes == 0, "{seed}: {report:?}");
+    }
 }
