@@ -21,10 +21,23 @@ Only the last was built, so the others have no measurements.
 
 Writers of both releases already zero the clean word of an allocation group ahead of their first write under each lock, and readers of a slow primary already leave tokens there. So the validation costs writers nothing, and needs no recovery.
 
+## Measurements
+
+Four memory servers, two `serve` processes and both clients shared four cores of a busy host, in a build with `opt-level` 2. One connection read random keys of 200,000 in transactions. The writer was `redis-benchmark -t set -c 4 -P 16` on the same keys, through the other server, and reached 72,000 to 96,000 writes per second alone. The ranges are of three alternating runs.
+
+| Keys | Writer | Median before, ms | After | Writes per second before | After |
+| --- | --- | --- | --- | --- | --- |
+| 2 | None | 0.14 to 0.18 | 0.19 to 0.32 | | |
+| 100 | None | 5.4 to 6.2 | 1.2 to 1.5 | | |
+| 2 | Busy | 0.6 to 1.2 | 0.4 | 71,000 to 101,000 | 78,000 to 88,000 |
+| 100 | Busy | 7.2 to 8.5 | 3.4 to 9.5 | 24,000 to 26,000 | 41,000 to 79,000 |
+
+A small batch on an idle pool is slower, since it takes four round trips where a direct attempt took two.
+
 ## Limits
 
 The clean word covers 256 nodes, so any write to that megabyte defeats an attempt. Old leaves are seldom written, but a small busy pool and the newest leaves of a tail always need the snapshot, once two keys of the batch are there.
 
-No optimistic method can bound its attempts beside a writer of the same keys, so the fallback must either block writers or keep old versions. The snapshot does the second, after a suspension of one round trip. The pause between the snapshots of one worker grows with the number of workers, so that all of them together suspend the writes for at most a sixteenth of the time. Its mean is capped at 100 ms, since the batch must finish within its timeout. Beyond that, a memory server itself suspends its writes for at most half of the time.
+No optimistic method can bound its attempts beside a writer of the same keys, so the fallback must either block writers or keep old versions. The snapshot does the second, after a suspension of one round trip. The pause between the snapshots of one worker grows with the number of workers, so that all of them together suspend the writes for about a sixteenth of the time. Its mean is capped at 100 ms, since the batch must finish within its timeout. Beyond that, a memory server itself suspends its writes for at most half of the time.
 
 These snapshots have the priority of a dump. With that of RESP clients, one user who keeps 24 snapshots could fail the transactions of all others.

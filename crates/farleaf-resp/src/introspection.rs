@@ -54,7 +54,7 @@ pub(crate) fn write_info(arguments: Arguments<'_>, shared: &Shared, encoder: &mu
     encoder.write_text(&Vec::from_iter(sections).join("\n").replace('\n', "\r\n"));
 }
 
-fn read_resident_bytes() -> Option<usize> {
+pub(crate) fn read_resident_bytes() -> Option<usize> {
     let fields = std::fs::read_to_string("/proc/self/statm").ok()?;
     Some(fields.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }

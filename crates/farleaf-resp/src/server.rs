@@ -13,6 +13,8 @@ use farleaf_socket::{Acceptor, HttpServer, InboxSender, bind_listener, create_in
 use crate::descriptors::get_connection_limit;
 use crate::event_loop::EventLoop;
 use crate::http::Endpoints;
+use crate::introspection::read_resident_bytes;
+use crate::metrics::Snapshot;
 use crate::options::{OUTCOME_TIMEOUT_DIVISOR, PASSWORD_VARIABLE, ServerOptions};
 use crate::shared::Shared;
 use crate::users::UsersError;
@@ -119,10 +121,18 @@ impl Server {
         self.shared.copy_snapshots().iter().any(|snapshot| snapshot.is_pool_lost)
     }
 
-    /// Returns whether a thread has held a large share of its memory bound since the last call. An allocator that keeps
-    /// freed memory must then return it, or the process can exceed the bound.
+    /// Returns whether a thread has held a large share of its memory bound since the last call, or the process has half
+    /// of all those bounds beside its caches. An allocator that keeps freed memory must then return it, or the process
+    /// can exceed the bound.
     pub fn take_large_buffer_flag(&self) -> bool {
+        // The threads do not count what their workers allocate, such as the previous values of a batch.
+        let get_share = |snapshot: &Arc<Snapshot>| {
+            snapshot.worker.statistics.cache_bytes as usize
+                + self.shared.options.max_buffered_bytes_per_thread / 2
+        };
+        let threshold_bytes = self.shared.copy_snapshots().iter().map(get_share).sum();
         self.shared.has_large_buffers.swap(false, Relaxed)
+            || read_resident_bytes() > Some(threshold_bytes)
     }
 
     /// Stops listening, answers the commands that have started, waits up to 5 s for open transactions, closes the connections, releases all

@@ -116,11 +116,19 @@ impl EventLoop {
             self.connections.iter().map(|(index, it)| (it.account.unauthenticated_bytes, index));
         let mut sizes = Vec::from_iter(sizes.filter(|&(byte_count, _)| byte_count > 0));
         sizes.sort_unstable();
+        let initial_count = sizes.len();
         while self.admission.get_unauthenticated_percent() > 75
             && let Some((_, index)) = sizes.pop()
         {
-            self.evict_connection(index, "the unauthenticated clients have too much memory");
+            self.close_connection(index);
         }
+        // A line for each would let strangers flood the log.
+        let connection_count = initial_count - sizes.len();
+        tracing::warn!(
+            connection_count,
+            "closed unauthenticated connections, which had too much memory"
+        );
+        self.counters.eviction_count += connection_count as u64;
     }
 
     fn evict_connection(&mut self, index: usize, reason: &'static str) {

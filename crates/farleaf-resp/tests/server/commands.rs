@@ -164,3 +164,27 @@ fn another_server_continues_a_scan_and_a_prefix_limits_its_pages() {
     assert_eq!(keys, Vec::from_iter((77_005..78_000).step_by(10).map(|it| format!("key:{it}"))));
     assert!((2..20).contains(&page_count), "page_count is {page_count}");
 }
+
+/// Between two pages, a queue of 1,000 keys gains 100 at its end and loses its 100 oldest.
+#[test]
+#[should_panic(expected = "known issue: SCAN follows a queue")]
+fn a_scan_ends_beside_a_queue_of_constant_length() {
+    let fixture = Fixture::start();
+    let options = fixture.cluster.get_options().with_timeout(TEST_TIMEOUT);
+    let client = farleaf::blocking::Client::connect(&options).unwrap();
+    let create_key = |number: usize| format!("queue:{number:06}");
+    let put_keys = |numbers: std::ops::Range<usize>| {
+        client.put_many(numbers.map(|it| (create_key(it), [0; 200]))).unwrap();
+    };
+    put_keys(0..1000);
+    let (mut scanner, mut cursor) = (fixture.connect(), "0".to_owned());
+    let has_ended = (0..10_000).step_by(100).any(|head| {
+        let reply = scanner.run_command(&format!("SCAN {cursor}"));
+        // An error has no cursor.
+        reply.split('"').nth(1).inspect(|&text| text.clone_into(&mut cursor));
+        put_keys(head + 1000..head + 1100);
+        client.delete_range(create_key(head)..create_key(head + 100)).unwrap();
+        reply.starts_with("*[\"0\"")
+    });
+    assert!(has_ended, "known issue: SCAN follows a queue that advances faster than its pages");
+}

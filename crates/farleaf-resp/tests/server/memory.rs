@@ -362,3 +362,11 @@ fn transactions_that_grow_by_single_commands_block_no_other_connection() {
     let command = format!("*2\r\n$4\r\nECHO\r\n$16384\r\n{}\r\n", "x".repeat(16384));
     check_beside_slow_senders(&format!("MULTI\r\n{}", command.repeat(64)), "PING\r\n");
 }
+
+#[test]
+fn resident_memory_that_no_connection_has_used_calls_for_a_purge() {
+    for (max_bytes, expected) in [(1 << 20, true), (1 << 40, false)] {
+        let fixture = Fixture::start_with(|it| it.max_buffered_bytes_per_thread = max_bytes);
+        assert_eq!(fixture.server.take_large_buffer_flag(), expected);
+    }
+}

@@ -24,7 +24,7 @@ use crate::snapshot::{SnapshotOwner, SnapshotReader};
 /// The first attempt may only find the leaves that the cache lacks.
 const OPTIMISTIC_ATTEMPT_COUNT: usize = 3;
 /// Each snapshot suspends all writes for a round trip. So a worker then pauses for a mean of this many round trips for
-/// each worker of the pool, and all of them together suspend the writes for at most the inverse of this share.
+/// each worker of the pool, and all of them together suspend the writes for about one part in this many of the time.
 const PAUSE_ROUND_TRIPS: u32 = 16;
 /// Bounds that mean, since a batch needs its snapshot well within its timeout.
 const MAX_MEAN_PAUSE: Duration = Duration::from_millis(100);
