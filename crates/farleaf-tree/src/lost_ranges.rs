@@ -20,7 +20,9 @@ use futures::future::try_join_all;
 pub(crate) use self::list::LossList;
 use crate::format::overflow;
 use crate::key::{Probe, copy_bytes, join_key};
-use crate::request::{Bytes, Error, MAX_KEY_BYTES, Request, Response, Span};
+use crate::request::{
+    BatchStep, Bytes, Condition, Error, MAX_KEY_BYTES, Request, Response, Span, Write,
+};
 
 /// The number of children of an inner node of a record.
 const FAN_OUT: usize = 2;
@@ -98,6 +100,11 @@ impl LostRanges {
     pub(crate) fn refuses_request(&self, request: &Request) -> bool {
         match request {
             Request::Get(key) => self.contains_key(key),
+            // Such a step changes only a key that has the envelope of its batch.
+            Request::Write(Write {
+                condition: Condition::BatchStep(BatchStep::Replace { .. } | BatchStep::Restore(_)),
+                ..
+            }) => false,
             Request::Write(write) => self.contains_key(&write.key),
             Request::Batch(batch) => {
                 batch.get_operations().iter().any(|it| self.contains_key(it.get_key()))

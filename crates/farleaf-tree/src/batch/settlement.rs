@@ -159,9 +159,10 @@ impl Settler {
         id: BatchId,
         is_committed: bool,
     ) -> Result<(), Error> {
-        let stored = match self.reader.read_envelope(key).await {
-            Err(Error::DataLost) => None,
-            result => result?,
+        // A lost range can have surviving entries, and an intent there counts as aborted once its record is gone.
+        let stored = match self.fabric.has_bug(SeededBug("skip-intent-in-lost-range")) {
+            true if self.worker.pending.is_key_lost(key) => None,
+            _ => self.reader.read_surviving_envelope(key).await?,
         };
         if let Some(envelope) = stored.as_ref().map(|it| it.decode()).filter(|it| it.id == id) {
             let step = match is_committed || self.fabric.has_bug(SeededBug("restore-stale-value")) {

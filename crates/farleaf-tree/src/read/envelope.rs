@@ -51,6 +51,17 @@ pub(crate) struct EnvelopeReader {
 impl EnvelopeReader {
     /// Returns the envelope that `key` has now.
     pub(crate) async fn read_envelope(&self, key: &[u8]) -> Result<Option<StoredEnvelope>, Error> {
+        if self.routes.worker.pending.is_key_lost(key) {
+            return Err(Error::DataLost);
+        }
+        self.read_surviving_envelope(key).await
+    }
+
+    /// As [`EnvelopeReader::read_envelope`], also in a lost range. `None` then proves nothing about a batch.
+    pub(crate) async fn read_surviving_envelope(
+        &self,
+        key: &[u8],
+    ) -> Result<Option<StoredEnvelope>, Error> {
         Ok(match self.read_value(key, false).await? {
             FullValue::Envelope(envelope) => Some(envelope),
             FullValue::Plain(_) => None,
@@ -72,10 +83,6 @@ impl EnvelopeReader {
 
     /// Reads `key`. Without `needs_plain_value`, it reports every key without an envelope as absent.
     async fn read_value(&self, key: &[u8], needs_plain_value: bool) -> Result<FullValue, Error> {
-        let context = &self.routes;
-        if context.worker.pending.is_key_lost(key) {
-            return Err(Error::DataLost);
-        }
         loop {
             let stored = (self.start_lookup)(key).await;
             let stored = stored.map_err(|_| Error::NotApplied(Cause::NoBackup))?.value;

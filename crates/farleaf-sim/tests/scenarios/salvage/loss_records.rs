@@ -1,5 +1,7 @@
 //! Pools whose lost ranges are listed and not yet accepted.
 
+use farleaf_tree::{KeyRangeSet, read_pool_history};
+
 use super::*;
 
 #[test]
@@ -110,4 +112,31 @@ fn a_join_reads_a_long_loss_record_in_few_round_trips() {
     assert!(accept_loss(&mut cluster).lost_ranges == report.lost_ranges);
     let check = cluster.check_pool();
     assert!(check.ok && check.leaked_nodes == 0, "{check:?}");
+}
+
+#[test]
+fn a_list_that_a_second_loss_destroys_returns_from_its_copy() {
+    let lose_twice = |pair: [usize; 2], has_copy: bool| {
+        let (mut cluster, worker) = create_loaded_pool(4);
+        (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+        let first = run_recovery(&mut cluster, FORCE);
+        cluster.wait_for_recovery();
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let history = cluster.run_task(async move |it| read_pool_history(&it, &addresses).await);
+        let copy = history.unwrap().loss_record.filter(|_| has_copy).map(|(_, list)| list);
+        pair.into_iter().for_each(|index| cluster.network.restart_server(ServerId(index)));
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let second = cluster.run_task(async move |it| {
+            farleaf_tree::recover_pool(&it, &addresses, FORCE, |_, _| Ok(()), |_| copy.clone())
+                .await
+        });
+        let lost_ranges = second.unwrap().lost_ranges;
+        let [earlier, later] = [&first.lost_ranges, &lost_ranges].map(KeyRangeSet::new);
+        assert!(earlier.intersect(&later) == earlier, "the list has shrunk");
+        cluster.wait_for_recovery();
+        scan_around(&mut cluster, worker, &lost_ranges)
+    };
+    let pairs = [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]];
+    let pair = pairs.into_iter().find(|&pair| lose_twice(pair, false) == 0);
+    assert!(lose_twice(pair.expect("one pair has the record"), true) > 0);
 }
