@@ -12,6 +12,7 @@ crates/farleaf/examples/parcels.rs uses the same keys, so both programs can shar
     p parcel time depot             The same event, by parcel
     o time-of-ingestion, an e key   An event that no consumer has handled: the outbox
     i, the rest of an o key         The idempotency key of its consumer
+    i 255                           When `expire` read the outbox, and its oldest time then
     n depot                         The number of events that consumers have handled
 
 Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same
@@ -19,6 +20,7 @@ lines restores both keys of every event. No replay can correct the counters.
 """
 
 import argparse
+import contextlib
 import os
 import struct
 import sys
@@ -32,6 +34,10 @@ import redis
 DEPOT_COUNT = 300
 RECENT_WINDOW_US = 600_000_000
 PAGE_LIMIT = 50
+# No consumer takes this long from reading a page of the outbox to handling it.
+MAX_CONSUMER_DELAY_US = 3_600_000_000
+WATERMARK_KEY = b"i\xff"
+WATERMARK = struct.Struct(">QQ")
 EVENT_KEY = struct.Struct(">cHQQ")
 PARCEL_KEY = struct.Struct(">cQQH")
 TIME_PREFIX = struct.Struct(">cQ")
@@ -163,8 +169,22 @@ class ParcelService:
                 # outlives its event.
                 self.client.delete(*(Event.decode_entry(*entry).encode_keys()[1] for entry in page))
                 event_count += self.client.execute_command("DEL", *(key for key, _ in page))
-        self.client.execute_command("DELRANGE", b"[i", b"(" + TIME_PREFIX.pack(b"i", cutoff_us))
+        self.expire_idempotency_keys(cutoff_us)
         return event_count
+
+    def expire_idempotency_keys(self, cutoff_us: int) -> None:
+        """Delete those of the events that left the outbox so long ago that no consumer has them."""
+        page = next(self.read_pages(*OUTBOX_BOUNDS, limit=1), [])
+        end_us = min([cutoff_us, *(TIME_PREFIX.unpack_from(key)[1] for key, _ in page)])
+        if watermark := self.client.execute_command("GET", WATERMARK_KEY):
+            read_at_us, handled_us = WATERMARK.unpack(watermark)
+            if get_time_us() < read_at_us + MAX_CONSUMER_DELAY_US:
+                return
+            end = TIME_PREFIX.pack(b"i", min(handled_us, end_us))
+            self.client.execute_command("DELRANGE", b"[i", b"(" + end)
+        # A full pool refuses the new watermark, and the next run stores it.
+        with contextlib.suppress(redis.ResponseError):
+            self.client.set(WATERMARK_KEY, WATERMARK.pack(get_time_us(), end_us))
 
     def consume_page(self) -> int:
         """Handle the oldest events of the outbox once, beside any other consumers, and count them.

@@ -8,7 +8,7 @@ import pytest
 
 from cluster import BUILD_DIRECTORY, ROOT_DIRECTORY, Cluster, start_cluster
 from parcel_trial import InconsistencyError, Trial
-from parcels import Event
+from parcels import MAX_CONSUMER_DELAY_US, WATERMARK, WATERMARK_KEY, Event
 
 EXAMPLE_DIRECTORY = ROOT_DIRECTORY / "examples/python"
 COMMANDS = {
@@ -78,6 +78,29 @@ def test_a_consumer_ignores_other_keys_with_its_letter(cluster: Cluster, languag
     trial.run_to_end("ingest", stdin="7 1000 41 250 arrived")
     assert trial.run_to_end("consume") == ["1"]
     assert trial.client.exists("once:1800000000:c41f")
+
+
+@pytest.mark.parametrize("language", COMMANDS)
+def test_an_idempotency_key_outlives_every_page_with_its_event(
+    cluster: Cluster, language: str
+) -> None:
+    trial = Trial(cluster, COMMANDS[language])
+
+    def read_range(start: bytes, end: bytes) -> list[bytes]:
+        return list(trial.client.execute_command("RANGE", start, end)[1])
+
+    trial.run_to_end("ingest", stdin="7 1000 41 250 arrived")
+    key, value = read_range(b"[o", b"(p")
+    assert trial.run_to_end("consume") == ["1"]
+    assert trial.run_to_end("expire", 0) + trial.run_to_end("expire", 0) == ["1", "0"]
+    read_at_us, handled_us = WATERMARK.unpack(read_range(b"[" + WATERMARK_KEY, b"(j")[1])
+    # A second consumer has read the outbox before the first one handled it.
+    trial.client.set(key, value)
+    assert trial.run_to_end("consume") == ["1"]
+    assert trial.client.get(b"n\x00\x07") == b"1"
+    trial.client.set(WATERMARK_KEY, WATERMARK.pack(read_at_us - MAX_CONSUMER_DELAY_US, handled_us))
+    trial.run_to_end("expire", 0)
+    assert read_range(b"[i", b"(j")[::2] == [WATERMARK_KEY]
 
 
 def test_both_examples_share_their_keys(cluster: Cluster) -> None:

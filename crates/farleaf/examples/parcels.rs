@@ -15,6 +15,7 @@
 //! | `p`, parcel, time, depot | The same event, by parcel |
 //! | `o`, the time of ingestion, an `e` key | An event that no consumer has handled: the outbox |
 //! | `i`, the rest of an `o` key | The idempotency key of its consumer |
+//! | `i`, 255 | When `expire` read the outbox, and its oldest time then |
 //! | `n`, depot | The number of events that consumers have handled |
 //!
 //! Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same lines restores both
@@ -36,6 +37,11 @@ type EventKey = (u8, u16, u64, u64);
 const DEPOT_COUNT: u16 = 300;
 const RECENT_WINDOW_US: u64 = 600_000_000;
 const PAGE_LIMIT: usize = 50;
+/// Every time has a zero as its first byte, which tells the outbox from other keys with its letter.
+const OUTBOX_PREFIX: &[u8] = b"o\0";
+/// No consumer takes this long from reading a page of the outbox to handling it.
+const MAX_CONSUMER_DELAY_US: u64 = 3_600_000_000;
+const WATERMARK_KEY: &[u8] = b"i\xff";
 const USAGE: &str = "usage: parcels ingest | find PARCEL | depot DEPOT | bill START_US END_US | expire AGE_SECONDS | consume";
 
 /// One scan of a parcel, or one side of a correction.
@@ -172,9 +178,28 @@ impl ParcelService {
     /// none outlives its event.
     fn expire_events(&self, cutoff_us: u64) -> Result<u64> {
         let expired = ..keys::encode(&cutoff_us);
-        self.0.trim("i", Grouping::Length(0), expired.clone())?;
+        self.expire_idempotency_keys(cutoff_us)?;
         self.0.trim("p", Grouping::Length(size_of::<u64>()), expired.clone())?;
         Ok(self.0.trim("e", Grouping::Length(size_of::<u16>()), expired)?)
+    }
+
+    /// Deletes those of the events that left the outbox so long ago that no consumer has them.
+    fn expire_idempotency_keys(&self, mut end_us: u64) -> Result<()> {
+        if let Some(entry) = self.0.scan_prefix(OUTBOX_PREFIX).limit(1).next() {
+            end_us = end_us.min(keys::decode::<(u8, u64, EventKey)>(&entry?.0)?.1);
+        }
+        if let Some(watermark) = self.0.get(WATERMARK_KEY)? {
+            let (read_at_us, handled_us): (u64, u64) = keys::decode(&watermark)?;
+            if get_time_us() < read_at_us + MAX_CONSUMER_DELAY_US {
+                return Ok(());
+            }
+            self.0.trim("i", Grouping::Length(0), ..keys::encode(&handled_us.min(end_us)))?;
+        }
+        match self.0.put(WATERMARK_KEY, keys::encode(&(get_time_us(), end_us))) {
+            // The next run stores it.
+            Err(farleaf::Error::PoolFull) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     /// Handles the oldest events of the outbox once, beside any other consumers, and returns their number.
@@ -182,8 +207,7 @@ impl ParcelService {
     /// It keeps no cursor, so it also finds an event whose ingestion has taken long.
     fn consume_page(&self) -> Result<usize> {
         let (mut batch, mut event_count) = (WriteBatch::new(), 0);
-        // Every time has a zero as its first byte, which tells the outbox from other keys with its letter.
-        for entry in self.0.scan_prefix("o\0").limit(PAGE_LIMIT) {
+        for entry in self.0.scan_prefix(OUTBOX_PREFIX).limit(PAGE_LIMIT) {
             let key = entry?.0;
             let (_, ingested_at_us, event_key): (u8, u64, EventKey) = keys::decode(&key)?;
             batch.start_group().apply_once(keys::encode(&(b'i', ingested_at_us, event_key)));
