@@ -1,0 +1,13 @@
+# The recommended ingestion could not be replayed after a loss
+
+**Found by.** An independent, model-run test of the manual.
+
+**How it showed.** After the replay, up to a tenth of the events were absent, without an error.
+
+**Cause.** One key of an event had survived, so its `MSETNX` stored nothing.
+
+**Fix.** The runbook replays every change, and each key by itself. After a failed condition, both examples read the keys and insert the absent ones. No replay can correct a counter, and the manual says so.
+
+**Cost.** One more read for a repeated line.
+
+**Test.** `test_a_replay_restores_the_keys_that_a_loss_has_taken`

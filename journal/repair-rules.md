@@ -1,0 +1,40 @@
+# The commands of a recovery enforce its order
+
+**Problem.** Independent, model-run tests followed the runbooks word for word and ended with wrong keys in nine ways, while every command exited with 0. Earlier fixes had each
+added one refusal or one sentence. The common cause was that the pool knew neither what its lost ranges held nor what had been restored into them, so only the order of the commands protected the data.
+
+**Rules.** A lost key is an error until the operator accepts exactly that list. An older source never wins over a newer one. No command destroys an only copy. `ok` means that every key is served.
+
+## Making the order of files irrelevant
+
+| Option | Why not |
+| --- | --- |
+| Change the order in the runbook | The next reader uses another order. |
+| Allow one file per loss | An operator who began with the wrong file keeps its values. |
+| Take all files in one command, and merge them | A second command still has to be judged, and a stream cannot be merged. |
+| Let a complete dump delete all listed ranges first | Some listed ranges have surviving entries that are newer than any dump. After a second loss that can be the whole pool. |
+| Export those entries, so that every listed range is empty | They would then yield to an older dump, and the export of a whole pool does not fit. |
+| **Chosen: the list has three classes, and a complete dump replaces only the emptied one** | |
+
+The pool records the time of the newest dump that it has used, and refuses older files. That time is from the clock of the machine that took the dump. An epoch does not order two dumps, and a counter in
+the configuration would interrupt every session at each dump. A wrong clock can cause a refusal, or make an older dump replace a newer one if the operator passes both. It never affects an answer of a pool without a loss.
+
+## No new format
+
+A release must compute the same configurations as the one before it, so the configuration got no field. The state of a repair is packed into the two words that recorded restores already. The classes are encoded by
+repeating a range, which earlier readers tolerate, and a last unpaired fence marks such a list. A bitmap in that fence was rejected, since a fence has at most 65,535 bytes. The time of a dump is in the unused bits of its flags.
+
+## Accepting only a list that was seen
+
+The first design let `--accept-loss` run a salvage and defer the acceptance, as it did before. But a run that is killed between its last ballot and its output is repeated, and the repetition then accepts a list that nobody has seen.
+Passing the report to `--accept-loss` would close that, and break every script. So the two meanings were separated: with `--force` the option trusts old data and never accepts a range, and alone it accepts and never rebuilds.
+
+## A failed restore leaves the pool closed
+
+Opening the pool again after a damaged file would let clients read every key as absent, and their first write would block the next attempt. The cost is one `restore --abandon` for an operator who wants the empty pool.
+
+## Cost
+
+Nothing on the path of a request. A repair takes two more epochs and one range delete per emptied range. A trusted rollback now reads every node. `--accept-loss` no longer implies `--force`.
+
+**Test.** `backups/drills.rs` draws writes, deletes, batches, a crash, dumps, an eviction and one or two double losses on real processes. It restores all files in a random order, and compares every key with a model before and after the replay.
