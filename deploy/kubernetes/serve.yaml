@@ -53,6 +53,10 @@ spec:
           readinessProbe:
             httpGet: { path: /ready, port: metrics }
             periodSeconds: 1
+          # The service still routes new connections to a pod for a moment after its deletion.
+          lifecycle:
+            preStop:
+              sleep: { seconds: 5 }
           # The memory covers the cache, 256 MiB per thread and 11 KiB per connection.
           resources:
             requests: { cpu: "4", memory: 2Gi }

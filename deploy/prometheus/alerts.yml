@@ -1,5 +1,6 @@
 # Every compute server reports the state of the whole pool, so those rules aggregate by job.
 # docs/operations/monitoring.md has the action for each alert.
+# A rate needs two samples, so each rule falls back on the last two if a minute has only one.
 groups:
   - name: farleaf
     rules:
@@ -60,8 +61,8 @@ groups:
 
       - alert: FarleafLinkSlow
         expr: |
-          sum by (job, address) (rate(farleaf_link_round_trip_seconds_total[1m]))
-            / sum by (job, address) (rate(farleaf_link_frames_total[1m])) > 0.03
+          sum by (job, address) (rate(farleaf_link_round_trip_seconds_total[1m]) or irate(farleaf_link_round_trip_seconds_total[5m]))
+            / sum by (job, address) (rate(farleaf_link_frames_total[1m]) or irate(farleaf_link_frames_total[5m])) > 0.03
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -69,7 +70,7 @@ groups:
 
       - alert: FarleafDiskSlow
         expr: |
-          histogram_quantile(0.99, rate(farleaf_memory_log_sync_seconds_bucket[1m])) > 0.05
+          histogram_quantile(0.99, rate(farleaf_memory_log_sync_seconds_bucket[1m]) or irate(farleaf_memory_log_sync_seconds_bucket[5m])) > 0.05
             or max_over_time(farleaf_memory_write_rate_limit_bytes[1m]) > 0
         for: 5m
         labels: { severity: warning }
@@ -85,16 +86,18 @@ groups:
 
       - alert: FarleafOperationsFail
         expr: |
-          sum by (job) (rate(farleaf_operation_failures_total{code!="ERR"}[1m]))
-            / sum by (job) (rate(farleaf_operation_seconds_count[1m])) > 0.001
+          sum by (job) (rate(farleaf_operation_failures_total{code!="ERR"}[1m]) or irate(farleaf_operation_failures_total{code!="ERR"}[5m]))
+            / sum by (job) (rate(farleaf_operation_seconds_count[1m]) or irate(farleaf_operation_seconds_count[5m])) > 0.001
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the operations fail."
 
       - alert: FarleafNoComputeServer
-        expr: absent(farleaf_workers)
+        expr: |
+          absent(farleaf_workers)
+            or (group by (job) (max_over_time(farleaf_workers[1d])) unless group by (job) (farleaf_workers))
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: No compute server reports metrics, so the other alerts cannot fire.
+          summary: No compute server of a pool reports metrics, so its other alerts cannot fire.

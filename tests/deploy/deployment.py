@@ -35,7 +35,7 @@ def read_kubernetes_commands() -> CommandLines:
 
 
 def read_systemd_commands() -> CommandLines:
-    commands = {"init": ["init", "--token-file", "%d/token"]}
+    commands = {"init": ["init", "--token-file", "/etc/farleaf/token"]}
     for path in DEPLOY_DIRECTORY.glob("systemd/*.service"):
         match = re.search(r"^ExecStart=\S+ (.*)", path.read_text().replace("\\\n", ""), re.M)
         assert match, path
@@ -71,7 +71,7 @@ def adapt_command(command: list[str], directory: Path, zone: str, members: str) 
     """Replace the addresses, paths, sizes and variables of a command line with local ones."""
     replacements = {
         r"0\.0\.0\.0:\d+": "127.0.0.1:0",
-        r"%[dS]|/etc/farleaf|/var/lib/farleaf": str(directory),
+        r"%S|\$\{CREDENTIALS_DIRECTORY\}|/etc/farleaf|/var/lib/farleaf": str(directory),
         r"\d+GiB|\$\{CAPACITY\}": "64MiB",
         r"\$[({]ZONE[)}]": zone,
         r"\$\{FARLEAF_MEMORY\}": members,
