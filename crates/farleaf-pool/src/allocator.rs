@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Notify, Purpose, Timestamp};
+use farleaf_fabric::{Notify, Purpose, Semaphore, Timestamp};
 use futures::future::join_all;
 
 use self::open_shards::OpenShards;
@@ -24,8 +24,11 @@ use crate::session::Session;
 use crate::table::{ENTRY_BYTES, GROUP_CAPACITY, NodeState, Table, TableEntry, get_entry_offset};
 use crate::table_update::apply_states;
 
-/// Nodes of each group that [`Priority::Growth`] may not take.
+/// Nodes of each group that [`Priority::Growth`] may not take. What a group lacks of them is its *deficit*. A change that
+/// uses the reserve frees its old nodes in other groups, so growth must also leave as many free as the deficits.
 const RESERVED_NODES: u32 = 4;
+/// A search that has met a deficit assumes the largest one for up to this many of the tables that it has not read.
+const MAX_ASSUMED_DEFICITS: usize = 256;
 /// Consecutive leaves come from one claim, hence one server, so claims stay small.
 const MAX_CLAIM_NODES: usize = 48;
 const PROBE_COUNT: usize = 16;
@@ -88,6 +91,14 @@ struct TableClaims {
     settlements: Vec<(Pointer, NodeState)>,
 }
 
+/// The result of a search.
+#[derive(Clone, Copy)]
+struct TableChoice {
+    table: NodeId,
+    /// The free nodes beyond the reserve and the deficits, if the search has met a deficit.
+    max_count: Option<usize>,
+}
+
 /// The allocator of one session.
 pub struct Allocator {
     session: Rc<Session>,
@@ -102,6 +113,8 @@ pub struct Allocator {
     /// Until then, only the avoided members are expected to have room.
     others_full_until: Cell<Timestamp>,
     scarcity: Scarcity,
+    /// While tables have deficits, the claims of this session run one at a time.
+    deficit_permit: Rc<Semaphore>,
     open_shards: OpenShards,
     changed: Notify,
 }
@@ -120,6 +133,7 @@ impl Allocator {
             full_until: Cell::default(),
             others_full_until: Cell::default(),
             scarcity: Scarcity::default(),
+            deficit_permit: Semaphore::new(1),
             changed: Notify::default(),
         });
         allocator
@@ -317,7 +331,27 @@ impl Allocator {
     /// Claims and locks up to `count` nodes of one table, leaving `reserve` nodes free in it.
     /// Returns `None` if no table has a node to give.
     async fn claim_nodes(self: &Rc<Self>, count: usize, reserve: u32) -> Option<Vec<SpareNode>> {
-        let table_node = self.find_table(count, reserve).await?;
+        if let TableChoice { table, max_count: None } = self.find_table(count, reserve).await? {
+            return Some(self.claim_in_table(table, count, reserve).await);
+        }
+        let _permit = self.deficit_permit.acquire(1).await;
+        let TableChoice { table, max_count } = self.find_table(count, reserve).await?;
+        let nodes =
+            self.claim_in_table(table, count.min(max_count.unwrap_or(count)), reserve).await;
+        // Another worker may have counted the same free nodes.
+        if max_count.is_some() && self.search_tables(1, reserve, true, 0).await.is_none() {
+            self.return_unused(nodes);
+            return None;
+        }
+        Some(nodes)
+    }
+
+    async fn claim_in_table(
+        self: &Rc<Self>,
+        table_node: NodeId,
+        count: usize,
+        reserve: u32,
+    ) -> Vec<SpareNode> {
         self.open_claims(table_node, count).await;
         let state = NodeState::Claimed(self.session.lease.id);
         let claim = move |table: &mut Table| {
@@ -337,7 +371,7 @@ impl Allocator {
         let pointers = self.session.update_table(table_node, claim).await;
         self.close_claims(table_node, count - pointers.len());
         let nodes = pointers.into_iter().map(|pointer| self.start_lock(pointer)).collect();
-        Some(self.finish_locks(nodes).await.into_iter().flatten().collect())
+        self.finish_locks(nodes).await.into_iter().flatten().collect()
     }
 
     /// Posts the lock of a claimed node, if the lock list has room to spare.
@@ -378,7 +412,7 @@ impl Allocator {
     }
 
     /// Returns a table with room, which is on an avoided member only if no other has any.
-    async fn find_table(&self, count: usize, reserve: u32) -> Option<NodeId> {
+    async fn find_table(&self, count: usize, reserve: u32) -> Option<TableChoice> {
         if self.session.avoidance.is_active() && !self.needs_avoided_members() {
             if let Some(table) = self.search_tables(count, reserve, false, 1).await {
                 return Some(table);
@@ -395,7 +429,7 @@ impl Allocator {
         reserve: u32,
         includes_avoided: bool,
         min_total: usize,
-    ) -> Option<NodeId> {
+    ) -> Option<TableChoice> {
         loop {
             let shard_count = self.open_shards.get_count();
             let search =
@@ -408,7 +442,7 @@ impl Allocator {
     }
 
     /// Reads the used counts of ever more tables of the first `shard_count` shards, from a random start, until they have `min_total` free
-    /// nodes together, and returns one with room. A table whose shard is being copied or moved is the last
+    /// nodes beyond their deficits, and returns one with room. A table whose shard is being copied or moved is the last
     /// choice, since a claim waits for it. Returns `None` early if more shards should be opened.
     async fn search_shards(
         &self,
@@ -417,7 +451,7 @@ impl Allocator {
         reserve: u32,
         includes_avoided: bool,
         min_total: usize,
-    ) -> Option<NodeId> {
+    ) -> Option<TableChoice> {
         let geometry = self.session.lease.configuration.geometry;
         let table_count = (geometry.get_first_node(shard_count).0 / GROUP_NODES) as usize;
         let first = self.session.fabric.choose_index(table_count);
@@ -427,7 +461,7 @@ impl Allocator {
             NodeId(index as u32 * GROUP_NODES)
         };
         let (mut probed_count, mut best, mut has_foreign_claims) = (0, None, false);
-        let (mut total, mut usable_count) = (0, 0);
+        let (mut total, mut deficit, mut usable_count, mut choice) = (0, 0, 0, None);
         while probed_count < table_count {
             let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
             let probe = |table| (table, self.session.read(table, 0, 8));
@@ -446,6 +480,7 @@ impl Allocator {
                         > self.claims.borrow().get(&table).map_or(0, |it| it.open_count);
                 let available = GROUP_CAPACITY.saturating_sub(used_count + reserve) as usize;
                 total += available;
+                deficit += (used_count + reserve).saturating_sub(GROUP_CAPACITY) as usize;
                 let score = (self.session.is_writable(table), available.min(count));
                 if available > 0 && best.is_none_or(|(best_score, _)| score > best_score) {
                     best = Some((score, table));
@@ -454,13 +489,19 @@ impl Allocator {
             if self.open_shards.is_crowded(shard_count, usable_count, total) {
                 return None;
             }
-            if let Some(((true, _), table)) = best.filter(|_| total >= min_total) {
-                return Some(table);
+            let assumed_count =
+                if deficit > 0 { MAX_ASSUMED_DEFICITS.min(table_count - end) } else { 0 };
+            let spare_count = total.checked_sub(deficit + assumed_count * reserve as usize);
+            let max_count = spare_count.filter(|_| deficit > 0);
+            choice = (best.filter(|_| spare_count >= Some(min_total)))
+                .map(|(_, table)| TableChoice { table, max_count });
+            if choice.is_some() && matches!(best, Some(((true, _), _))) {
+                return choice;
             }
             probed_count = end;
         }
         self.scarcity.has_foreign_claims.set(has_foreign_claims);
-        best.filter(|_| total >= min_total).map(|(_, table)| table)
+        choice
     }
 
     async fn open_claims(&self, table: NodeId, count: usize) {

@@ -10,7 +10,7 @@ use super::run_batch;
 use crate::support::{create_options, execute_all};
 
 /// Returns a pool that has been full, and from which `value_count` of the largest values have been deleted.
-fn create_nearly_full_pool(value_count: usize) -> (Cluster, HostId) {
+pub(super) fn create_nearly_full_pool(value_count: usize) -> (Cluster, HostId) {
     let mut cluster = Cluster::new(1, create_options(None, 8));
     let worker = cluster.connect_worker();
     let keys = cluster.fill_pool(worker);
@@ -65,5 +65,36 @@ fn no_delete_fails_behind_a_batch_that_has_taken_the_last_free_nodes() {
         );
         event.observe_network(&cluster.network);
         assert_eq!(cluster.finish().batch_keys, 0);
+    }
+}
+
+/// The removal of an envelope takes nodes of the reserve in some groups, and frees its own in others.
+#[test]
+fn growth_does_not_take_the_nodes_that_repay_the_reserve() {
+    for (key_count, value_bytes) in [(2, 60_000), (32, 1020)] {
+        let mut cluster = Cluster::new(1, create_options(None, 8));
+        let worker = cluster.connect_worker();
+        let keys = cluster.fill_pool(worker);
+        let get_used_nodes = |cluster: &mut Cluster| {
+            cluster.run_for(Duration::from_secs(2));
+            cluster.get_status().unwrap().used_bytes / 2 / 4096
+        };
+        let (initial_count, mut stored_count) = (get_used_nodes(&mut cluster), 0);
+        for (round, deleted) in keys.chunks(2).take(8).enumerate() {
+            execute_all(&mut cluster, worker, deleted.iter().map(|key| create_delete(key)));
+            let batch = create_batch(round, key_count, value_bytes).0;
+            stored_count += usize::from(run_batch(&mut cluster, worker, &batch).is_ok());
+            get_used_nodes(&mut cluster);
+            let create_filler =
+                |index| create_put(format!("y{round}:{index}").as_bytes(), &[1; 2000]);
+            (0..).find(|&index| cluster.execute(worker, create_filler(index)).is_err());
+        }
+        let used_count = get_used_nodes(&mut cluster);
+        assert!(
+            stored_count >= 4,
+            "{stored_count} batches with {value_bytes} bytes have committed"
+        );
+        assert!(used_count <= initial_count + 1, "{used_count} nodes after {initial_count}");
+        cluster.finish();
     }
 }
