@@ -1,5 +1,6 @@
 //! The value of an idempotency key, which records the results of its group (docs/reference/formats.md).
 
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::varint::{push_signed, push_string, take_signed, take_string};
@@ -18,13 +19,18 @@ const WRITTEN: u8 = 8;
 const APPLIED: u8 = 1;
 const EXISTED: u8 = 2;
 const HAS_PREVIOUS: u8 = 4;
+/// Follows the results, and precedes the leading bytes of the SHA-256 of the operations. Chosen bytes defeat the hash in
+/// the header. Earlier releases ignore the digest, and their records have none.
+const DIGEST: u8 = 16;
+const DIGEST_BYTES: usize = 20;
 
 /// Returns the record of `group`, whose operations have had `results`.
 pub(super) fn encode_record(
     group: &[BatchOperation],
     results: &[Result<Response, Error>],
 ) -> Result<Bytes, Error> {
-    let mut record = encode_header(group);
+    let operations = encode_operations(group);
+    let mut record = encode_header(&operations);
     for result in results {
         let (tag, value) = match result {
             Ok(Response::Value(value)) => (if value.is_some() { VALUE } else { ABSENT }, value),
@@ -48,10 +54,11 @@ pub(super) fn encode_record(
         if let Ok(Response::Counter(sum)) = *result {
             push_signed(&mut record, sum);
         }
-        if record.len() > MAX_VALUE_BYTES {
+        if record.len() + 1 + DIGEST_BYTES > MAX_VALUE_BYTES {
             return Err(Error::InvalidRequest("the results for an idempotency key exceed 64 KiB"));
         }
     }
+    record.extend(encode_digest(&operations));
     Ok(Bytes::from_vec(record))
 }
 
@@ -60,7 +67,8 @@ pub(super) fn decode_record(
     group: &[BatchOperation],
     record: &[u8],
 ) -> Option<Vec<Result<Response, Error>>> {
-    let bytes = &mut record.strip_prefix(&encode_header(group)[..])?;
+    let operations = encode_operations(group);
+    let bytes = &mut record.strip_prefix(&encode_header(&operations)[..])?;
     let decode_result = |_| {
         Some(match *bytes.split_off_first()? {
             ABSENT => Ok(Response::Value(None)),
@@ -68,7 +76,7 @@ pub(super) fn decode_record(
             COUNTER => Ok(Response::Counter(take_signed(bytes)?)),
             NOT_INTEGER => Err(Error::NotInteger),
             OVERFLOW => Err(Error::Overflow),
-            tag @ WRITTEN..16 => Ok(Response::Written {
+            tag @ WRITTEN..DIGEST => Ok(Response::Written {
                 applied: tag & APPLIED != 0,
                 existed: tag & EXISTED != 0,
                 previous: match tag & HAS_PREVIOUS {
@@ -79,11 +87,20 @@ pub(super) fn decode_record(
             _ => return None,
         })
     };
-    group.iter().map(decode_result).collect()
+    let results = group.iter().map(decode_result).collect::<Option<_>>()?;
+    (bytes.is_empty() || *bytes == encode_digest(&operations)).then_some(results)
 }
 
-/// Returns the version and a hash of the operations.
-fn encode_header(group: &[BatchOperation]) -> Vec<u8> {
+/// Returns the version and a hash of the encoded `operations`.
+fn encode_header(operations: &[u8]) -> Vec<u8> {
+    [&[VERSION][..], &xxh3_64(operations).to_le_bytes()].concat()
+}
+
+fn encode_digest(operations: &[u8]) -> Vec<u8> {
+    [&[DIGEST][..], &Sha256::digest(operations)[..DIGEST_BYTES]].concat()
+}
+
+fn encode_operations(group: &[BatchOperation]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for operation in group {
         bytes.push(match operation {
@@ -107,7 +124,7 @@ fn encode_header(group: &[BatchOperation]) -> Vec<u8> {
         bytes.push(code);
         push_string(&mut bytes, operand);
     }
-    [&[VERSION][..], &xxh3_64(&bytes).to_le_bytes()].concat()
+    bytes
 }
 
 #[cfg(test)]
@@ -135,9 +152,27 @@ mod tests {
         let group = batch.get_operations();
         let record = encode_record(group, &results).unwrap();
         assert_eq!(record[..9], [1, 162, 125, 152, 135, 34, 244, 230, 189]);
-        assert_eq!(record[9..], *b"\x09\x00\x01\x01y\x0e\x01y\x02\x03\x03\x04");
-        assert_eq!(decode_record(group, &record), Some(results));
+        assert_eq!(record[9..21], *b"\x09\x00\x01\x01y\x0e\x01y\x02\x03\x03\x04");
+        assert_eq!(record[21..], *b"\x10\x0c\x4f\x64\x3d\xe5\xf1\x72\xe8\x69\xcf\x0d\xb1\xb9\x68\x0c\xa7\x02\x77\x5b\xbb");
         assert_eq!(decode_record(&group[..6], &record), None);
-        assert!((0..record.len()).all(|length| decode_record(group, &record[..length]).is_none()));
+        // The records of earlier releases end before the digest.
+        for length in 0..=record.len() {
+            let expected = [21, record.len()].contains(&length).then(|| results.clone());
+            assert_eq!(decode_record(group, &record[..length]), expected);
+        }
+    }
+
+    /// These 8 bytes are a part of the public secret of XXH3, which then ignores the next ones.
+    #[test]
+    fn operations_with_the_same_xxh3_hash_do_not_share_a_record() {
+        let records = [b"first!", b"second"].map(|suffix| {
+            let value = [&b"\xde\xd4\x6d\xe9\x83\x90\x97\xdb"[..], suffix].concat();
+            let mut batch = WriteBatch::new();
+            batch.apply_once("id").put("k", value);
+            let result = Ok(Response::Written { applied: true, existed: false, previous: None });
+            (encode_record(batch.get_operations(), &[result.clone(), result]).unwrap(), batch)
+        });
+        assert_eq!(records[0].0[..9], records[1].0[..9]);
+        assert_eq!(decode_record(records[1].1.get_operations(), &records[0].0), None);
     }
 }
