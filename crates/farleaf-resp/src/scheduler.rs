@@ -149,9 +149,10 @@ impl Scheduler {
         self.operations.len()
     }
 
-    /// Returns how many of those are scans, range deletes or batches.
-    pub(crate) fn get_range_count(&self) -> usize {
-        self.ranges.len()
+    /// Returns the weight of the scans, range deletes and batches among those. Each has `min_weight`, or the number of
+    /// its keys if that is larger.
+    pub(crate) fn get_range_weight(&self, min_weight: usize) -> usize {
+        self.ranges.iter().map(|range| range.get_key_count().max(min_weight)).sum()
     }
 
     /// Returns whether one of those is a range delete, which no timeout ends while it advances.

@@ -17,7 +17,7 @@ use crate::scheduler::Step;
 use crate::shared::Shared;
 use crate::transaction::Transaction;
 
-/// A range operation or a batch counts as this many point operations, since its result can be far larger.
+/// A range operation or a batch counts as at least this many point operations, since its result can be far larger.
 const RANGE_WEIGHT: usize = 32;
 /// Expired commands need no grant. With a whole window per turn, those of a few hundred connections would
 /// delay the worker and all other replies beyond the timeout.
@@ -226,7 +226,9 @@ impl Pipeline {
                 self.remaining_keys = Some((command, 1));
                 return Ok(true);
             }
-            _ if self.scheduler.get_range_count() >= (turn.grant.window / RANGE_WEIGHT).max(2) => {
+            _ if self.scheduler.get_range_weight(RANGE_WEIGHT)
+                >= turn.grant.window.max(2 * RANGE_WEIGHT) =>
+            {
                 return Ok(false);
             }
             Command::Range(command) => match parse_range_command(command, arguments)? {

@@ -59,6 +59,11 @@ impl PendingRange {
         Self { sequence, is_write: false, bounds: (Bound::Unbounded, Bound::Unbounded), keys }
     }
 
+    /// Returns the number of keys of a batch, and otherwise 0.
+    pub(super) fn get_key_count(&self) -> usize {
+        self.keys.as_ref().map_or(0, |keys| keys.len())
+    }
+
     #[inline]
     pub(super) fn contains_key(&self, key: &OrderedKey) -> bool {
         self.keys

@@ -432,3 +432,14 @@ fn the_timeout_of_a_waiting_operation_begins_with_its_blocker_or_after_a_range_d
     let starts = step.submissions.iter().map(|it| (it.started_at - start).as_secs());
     assert_eq!(Vec::from_iter(starts), [0, 0, 1, 3]);
 }
+
+#[test]
+fn the_weight_of_a_large_batch_is_the_number_of_its_keys() {
+    let (mut scheduler, mut step) = (Scheduler::default(), create_step());
+    for key_count in [2, 1000_u32] {
+        let mut batch = WriteBatch::new();
+        (0..key_count).for_each(|index| _ = batch.delete(index.to_be_bytes()));
+        scheduler.push_request(Request::Batch(batch), 100, Instant::now(), &mut step);
+    }
+    assert_eq!(scheduler.get_range_weight(32), 32 + 1000);
+}
