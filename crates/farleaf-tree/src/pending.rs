@@ -107,7 +107,7 @@ fn estimate_write_bytes(request: &Request) -> u64 {
 
 struct Step {
     sender: oneshot::Sender<Result<Response, Error>>,
-    /// The step fails with the last of these requests, and with any of them until it may have taken effect.
+    /// The step fails with the last of these requests.
     parents: SmallVec<[RequestId; 1]>,
 }
 
@@ -204,14 +204,16 @@ impl State {
         self.requests.get_mut(id.index).filter(|pending| pending.serial == id.serial)
     }
 
-    /// Marks each batch that `is_selected` as not applied if its commit step has not left. The step must fail next.
+    /// Marks the batches of each commit step that has not left as not applied, if all that remain are `is_selected`. The
+    /// step must fail next.
     fn revoke_unsent_commits(&mut self, is_selected: impl Fn(RequestId) -> bool) {
         if self.steps.is_empty() {
             return;
         }
         let steps = self.requests.iter().filter(|(_, it)| it.is_step && !it.may_have_applied);
-        let parents = steps.flat_map(|(_, it)| self.steps[it.tag as usize].parents.iter().copied());
-        for id in Vec::from_iter(parents.filter(|&id| is_selected(id))) {
+        let is_ending = |&id: &RequestId| self.find(id).is_none() || is_selected(id);
+        let parents = steps.map(|(_, it)| &self.steps[it.tag as usize].parents);
+        for id in Vec::from_iter(parents.filter(|it| it.iter().all(is_ending)).flatten().copied()) {
             if let Some(batch) = self.find_mut(id).filter(|parent| parent.is_atomic_write()) {
                 batch.may_have_applied = false;
             }
@@ -778,9 +780,7 @@ impl PendingTable {
             let orphans = state.list_ids(|it| {
                 it.is_step && {
                     let parents = &state.steps[it.tag as usize].parents;
-                    let failed_count =
-                        parents.iter().filter(|&&id| state.find(id).is_none()).count();
-                    failed_count > 0 && (failed_count == parents.len() || !it.may_have_applied)
+                    !parents.is_empty() && parents.iter().all(|&id| state.find(id).is_none())
                 }
             });
             drop(state);

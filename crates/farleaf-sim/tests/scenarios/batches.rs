@@ -1,6 +1,7 @@
 //! Atomic batches and counters: their owner fails at each step, they contend, and they reach their limits.
 
 mod cleanup;
+mod contention;
 mod full_pools;
 
 use std::collections::BTreeSet;

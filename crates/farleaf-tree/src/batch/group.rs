@@ -3,6 +3,7 @@
 //! They are evaluated one after another and take effect at one moment, so a hot key costs one attempt per group. The
 //! queues only choose the groups. Attempts exclude each other by their locks and envelopes, whichever worker runs them.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
@@ -48,16 +49,21 @@ impl BatchQueues {
         !self.queues[group.queue_index as usize].is_empty()
     }
 
-    /// Appends the batch of `request` to the queue that has one of its keys, if there is one and it `may_wait`.
-    /// Otherwise returns it as the group of a new queue, if it is pending.
-    pub(super) fn add_batch(&mut self, request: RequestId, may_wait: bool) -> Option<Group> {
+    /// Appends the batch of `request` to the queue that has one of its keys, if there is one. Otherwise returns it as
+    /// the group of a new queue, if it is pending. A batch shares no queue unless `is_writable` holds for each of its
+    /// keys, since it would stall the others.
+    pub(super) fn add_batch(
+        &mut self,
+        request: RequestId,
+        is_writable: impl Fn(&[u8]) -> bool,
+    ) -> Option<Group> {
         let keys = match &*self.worker.pending.get_request(request)? {
             Request::Batch(batch) => list_keys(batch),
             _ => return None,
         };
-        let key_hashes = SmallVec::from_iter(keys.iter().map(|key| xxh3_64(key)));
+        let claimed_keys = if keys.iter().all(|key| is_writable(key)) { &keys[..] } else { &[] };
+        let key_hashes = SmallVec::from_iter(claimed_keys.iter().map(|key| xxh3_64(key)));
         let found = key_hashes.iter().find_map(|hash| Some(self.claims.get(hash)?.0));
-        let found = found.filter(|_| may_wait);
         let queue_index = found.unwrap_or_else(|| self.queues.insert(VecDeque::new()) as u32);
         for &hash in &key_hashes {
             let (index, count) = self.claims.entry(hash).or_insert((queue_index, 0));
@@ -73,7 +79,8 @@ impl BatchQueues {
             return None;
         }
         let (worker, requests) = (self.worker.clone(), [request].into());
-        Some(Group { worker, queue_index, number: 0, key_hashes, requests, keys })
+        let is_sealed = Cell::default();
+        Some(Group { worker, queue_index, number: 0, key_hashes, requests, keys, is_sealed })
     }
 
     /// Ends `group`. Returns as many of the next batches of its queue as the limits of one batch allow, and whether
@@ -131,6 +138,15 @@ pub(super) struct Group {
     pub(super) requests: SmallVec<[RequestId; 1]>,
     /// The keys of all. They are distinct, and ascend.
     pub(super) keys: KeyList,
+    /// Its evaluated batches count as possibly applied, but the commit has not begun. See [`Group::evaluate_batches`].
+    is_sealed: Cell<bool>,
+}
+
+/// The end of a session drops its attempts, whose batches run again unless they may have been applied.
+impl Drop for Group {
+    fn drop(&mut self) {
+        self.unseal_batches();
+    }
 }
 
 impl Group {
@@ -180,23 +196,48 @@ impl Group {
         changes
     }
 
-    /// Evaluates the batches on the `previous` values of the keys.
+    /// Evaluates the batches on the `previous` values of the keys, which the attempt has wrapped or locked.
+    ///
+    /// Several batches are *sealed* by that: one that fails later has an unknown outcome, and the others commit with
+    /// it. Otherwise a steady rate of timeouts or cancellations would abort every attempt. A later write to one of
+    /// its keys still follows the commit, or aborts the attempt.
     pub(super) fn evaluate_batches(
         &self,
         previous: Vec<Option<Bytes>>,
     ) -> (BatchResults, DecidedValues) {
+        let pending = &self.worker.pending;
+        self.is_sealed.set(self.requests.len() > 1);
+        for &request in self.requests.iter().filter(|_| self.is_sealed.get()) {
+            if !pending.set_may_have_applied(request, true) {
+                self.fail_batch(request, Error::NotApplied(Cause::Timeout));
+            }
+        }
         let (mut evaluation, mut results) =
-            (Evaluation::new(&self.keys, previous), SmallVec::new());
+            (Evaluation::new(&self.keys, previous), BatchResults::new());
         self.visit_batches(|request, batch| {
             let (outcome, has_change) = evaluation.run_batch(batch);
             results.push(BatchResult { request, outcome, has_change });
         });
+        for result in results.iter().filter(|it| !it.has_change && self.is_sealed.get()) {
+            _ = pending.set_may_have_applied(result.request, false);
+        }
         (results, evaluation.values)
     }
 
-    /// Records that the batches of `results` may take effect. Returns `false` instead if one of them has failed since
-    /// its evaluation, or has timed out and fails now.
+    /// Records that the attempt has ended before its commit.
+    pub(super) fn unseal_batches(&self) {
+        if self.is_sealed.take() {
+            let pending = &self.worker.pending;
+            self.requests.iter().for_each(|&it| _ = pending.set_may_have_applied(it, false));
+        }
+    }
+
+    /// Records that the batches of `results` may take effect. Returns `false` instead if all of them have failed since
+    /// their evaluation, or if the only one has timed out and fails now.
     pub(super) fn begin_commit(&self, results: &BatchResults) -> bool {
+        if self.is_sealed.take() {
+            return results.iter().any(|it| self.worker.pending.is_pending(it.request));
+        }
         let has_failed = |it: &&BatchResult| {
             !self.worker.pending.set_may_have_applied(it.request, it.has_change)
         };

@@ -15,6 +15,7 @@ use super::group::{BatchQueues, Group};
 use super::steps::{Interruption, StepWriter};
 use crate::context::{Context, deref_to_context};
 use crate::delegation::Delegator;
+use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::read::EnvelopeReader;
 use crate::request::{BatchId, Cause};
@@ -125,15 +126,19 @@ impl BatchOwner {
 
     /// Returns the next group. The new batches have waited if there `was_backlog`.
     fn take_group(&self, was_backlog: bool) -> Option<Group> {
-        // A key that cannot be written would stall its whole queue.
-        let may_wait = self.session.is_fully_writable();
+        let is_fully_writable = self.session.is_fully_writable();
+        let is_writable = |key: &[u8]| {
+            let find_route = || self.worker.cache.borrow().find_route(0, Probe::at(key));
+            is_fully_writable
+                || find_route().is_some_and(|it| self.session.is_writable(it.child.pointer.node))
+        };
         let mut group = self.ready_groups.borrow_mut().pop_front();
         while group.is_none() {
             let request = self.new_requests.borrow_mut().pop_front()?;
             if was_backlog {
                 self.shed_batches(&[request]);
             }
-            group = self.queues.borrow_mut().add_batch(request, may_wait);
+            group = self.queues.borrow_mut().add_batch(request, is_writable);
         }
         group
     }
@@ -158,6 +163,7 @@ impl BatchOwner {
         if let DirectOutcome::Settled = outcome {
             return self.end_group(group);
         }
+        group.unseal_batches();
         let owner = self.clone();
         self.spawner.spawn(async move {
             if let DirectOutcome::Interrupted { id, anchor_index } = outcome {
@@ -217,7 +223,16 @@ impl BatchOwner {
 
     /// As [`BatchOwner::run_by_steps`], but returns `false` after an error that may be due to one of several batches.
     async fn try_by_steps(&self, group: &mut Group) -> bool {
+        let mut permit = None;
         while group.update_keys() {
+            if permit.is_none() {
+                match Box::pin(self.step_writer.reserve_memory(&group.keys)).await {
+                    Ok(new) => permit = Some(new),
+                    Err(_) if group.requests.len() > 1 => return false,
+                    Err(error) => group.fail_batch(group.requests[0], error),
+                }
+                continue;
+            }
             match Box::pin(self.step_writer.run_attempt(group, self.create_id(false))).await {
                 Ok(()) => break,
                 Err(Interruption::Aborted) => self.fabric.count_event("batch_retried"),

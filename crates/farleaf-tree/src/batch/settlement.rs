@@ -24,7 +24,7 @@ pub(super) struct UndecidedBatch {
 
 pub(super) struct Settler {
     context: Rc<Context>,
-    reader: EnvelopeReader,
+    pub(super) reader: EnvelopeReader,
     /// The bytes that the repetitions of refused removals may take from the reserve of the pool together.
     reserve_permits: Rc<Semaphore>,
     /// How often [`Settler::settle_key`] has met the envelope of an ended lease.

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{SeededBug, Timestamp};
+use farleaf_fabric::{Permit, SeededBug, Semaphore, Timestamp};
 use futures::future::{join_all, try_join};
 
 use super::blocked::BlockedWrites;
@@ -19,7 +19,9 @@ use crate::format::envelope::{Envelope, EnvelopeKind, encode_keys};
 use crate::key::copy_bytes;
 use crate::pending::RequestId;
 use crate::read::EnvelopeReader;
-use crate::request::{BatchId, BatchStep, Bytes, Cause, Condition, Error, Response, Write};
+use crate::request::{
+    BatchId, BatchStep, Bytes, Cause, Condition, Error, MAX_VALUE_BYTES, Response, Write,
+};
 
 /// For this long after a conflict, the stages of all batches grow by `STAGE_GROWTH` from one key on. That bounds the
 /// intents that are withdrawn again. Otherwise all keys after the anchor are one stage.
@@ -27,11 +29,17 @@ const CONFLICT_MEMORY: Duration = Duration::from_millis(100);
 const STAGE_GROWTH: usize = 4;
 /// An attempt that waits for a key notices the failure of its request within this time, and frees its lower keys.
 const REQUEST_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds the previous values of one attempt, and of all attempts that have looked their lengths up.
+const MAX_PREVIOUS_BYTES: usize = 32 << 20;
+/// Bounds those of the other attempts, which count the largest value for each key.
+const MAX_UNMEASURED_BYTES: usize = 8 << 20;
 
 pub(super) struct StepWriter {
     context: Rc<Context>,
     pub(super) settler: Rc<Settler>,
     blocked: Rc<BlockedWrites>,
+    measured_permits: Rc<Semaphore>,
+    unmeasured_permits: Rc<Semaphore>,
     /// When a batch has last met the envelope of another.
     contended_at: Cell<Option<Timestamp>>,
 }
@@ -84,11 +92,37 @@ impl StepWriter {
     pub(super) fn start(context: Rc<Context>, reader: EnvelopeReader) -> Self {
         let settler = Settler::new(context.clone(), reader);
         let blocked = BlockedWrites::start(context.clone(), settler.clone());
-        Self { context, settler, blocked, contended_at: Cell::default() }
+        Self {
+            context,
+            settler,
+            blocked,
+            measured_permits: Semaphore::new(MAX_PREVIOUS_BYTES),
+            unmeasured_permits: Semaphore::new(MAX_UNMEASURED_BYTES),
+            contended_at: Cell::default(),
+        }
     }
 
     pub(super) fn expects_conflict(&self) -> bool {
         self.contended_at.get().is_some_and(|time| self.fabric.get_time() < time + CONFLICT_MEMORY)
+    }
+
+    /// Reserves the memory for the previous values of `keys`, which an attempt keeps and copies into its envelopes.
+    /// It looks their lengths up, unless the largest values would fit.
+    pub(super) async fn reserve_memory(&self, keys: &[Bytes]) -> Result<Permit, Error> {
+        let max_bytes = keys.len() * MAX_VALUE_BYTES;
+        if max_bytes <= MAX_UNMEASURED_BYTES
+            && let Some(permit) = self.unmeasured_permits.try_acquire(max_bytes)
+        {
+            return Ok(permit);
+        }
+        let lengths = join_all(keys.iter().map(|key| self.settler.reader.measure_value(key))).await;
+        let byte_count = lengths.into_iter().sum();
+        if byte_count > MAX_PREVIOUS_BYTES {
+            return Err(Error::InvalidRequest(
+                "the keys of the batch have more than 32 MiB of values",
+            ));
+        }
+        Ok(self.measured_permits.acquire(byte_count).await)
     }
 
     /// Runs an attempt by single writes, and removes its envelopes. An error fails the batch of a group of one.
@@ -105,6 +139,7 @@ impl StepWriter {
             Ok(values) if attempt.unwrap_values(&values).await.is_ok() => return Ok(()),
             result => result.map(drop),
         };
+        group.unseal_batches();
         if let (Err(Interruption::Failed(error)), [_]) = (&result, &group.requests[..]) {
             group.fail_batch(request, error.clone());
         }
@@ -306,7 +341,7 @@ impl Attempt<'_> {
         };
         let value = record.map(Bytes::from_vec).or_else(|| values.get_value(0).map(copy_bytes));
         let commit = create_replacement(&self.keys[0], step, value);
-        let parents = results.iter().map(|result| result.request);
+        let parents = results.iter().map(|it| it.request).filter(|&it| pending.is_pending(it));
         let interruption = match pending.run_step(commit, parents).await {
             Ok(response) if is_applied(&response) => return Ok(()),
             Ok(_) if fabric.has_bug(SeededBug("commit-aborted-batch")) => return Ok(()),

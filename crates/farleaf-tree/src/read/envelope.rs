@@ -10,8 +10,9 @@ use futures::future::join_all;
 use super::lookup::StoredResult;
 use crate::entries::OwnedValue;
 use crate::format::envelope::{Envelope, EnvelopeKind};
+use crate::format::overflow::decode_reference;
 use crate::key::copy_bytes;
-use crate::request::{BatchId, Cause, Error};
+use crate::request::{BatchId, Cause, Error, MAX_VALUE_BYTES};
 use crate::routes::Routes;
 
 /// Starts a lookup of a stored value. It drops its sender if the leaf is unresolved.
@@ -62,10 +63,25 @@ impl EnvelopeReader {
         &self,
         key: &[u8],
     ) -> Result<Option<StoredEnvelope>, Error> {
-        Ok(match self.read_value(key, false).await? {
-            FullValue::Envelope(envelope) => Some(envelope),
-            FullValue::Plain(_) => None,
-        })
+        while let Some(stored) = self.read_stored(key).await?
+            && stored.as_stored().is_envelope()
+        {
+            if let Some(FullValue::Envelope(envelope)) = self.read_full_value(key, stored).await {
+                return Ok(Some(envelope));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns a bound on the length of the value of `key`, without reading overflow nodes. It is 0 after an error.
+    pub(crate) async fn measure_value(&self, key: &[u8]) -> usize {
+        match self.read_stored(key).await {
+            Ok(Some(stored)) if stored.as_stored().is_overflow() => {
+                decode_reference(&stored.bytes).0.min(MAX_VALUE_BYTES)
+            }
+            Ok(Some(stored)) => stored.bytes.len(),
+            _ => 0,
+        }
     }
 
     pub(crate) async fn read_decision(
@@ -81,20 +97,10 @@ impl EnvelopeReader {
         })
     }
 
-    /// Reads `key`. Without `needs_plain_value`, it reports every key without an envelope as absent.
-    async fn read_value(&self, key: &[u8], needs_plain_value: bool) -> Result<FullValue, Error> {
-        loop {
-            let stored = (self.start_lookup)(key).await;
-            let stored = stored.map_err(|_| Error::NotApplied(Cause::NoBackup))?.value;
-            let Some(stored) =
-                stored.filter(|it| needs_plain_value || it.as_stored().is_envelope())
-            else {
-                return Ok(FullValue::Plain(None));
-            };
-            if let Some(value) = self.read_full_value(key, stored).await {
-                return Ok(value);
-            }
-        }
+    /// Returns what the leaf of `key` has for it.
+    async fn read_stored(&self, key: &[u8]) -> Result<Option<OwnedValue>, Error> {
+        let result = (self.start_lookup)(key).await;
+        Ok(result.map_err(|_| Error::NotApplied(Cause::NoBackup))?.value)
     }
 
     /// Returns `None` if `stored` was replaced and its overflow nodes were reused, or is malformed.
@@ -117,7 +123,8 @@ impl EnvelopeReader {
         })
     }
 
-    /// Returns for each key a value that it has had since `entries` was read. Each anchor is read once.
+    /// Returns for each key a value that it has had since `entries` was read, up to the first whose overflow nodes have
+    /// been reused. Each anchor is read once.
     pub(super) async fn resolve_values(
         &self,
         entries: Vec<(&[u8], FullValue)>,
@@ -129,20 +136,22 @@ impl EnvelopeReader {
         let read_decision = async |(id, anchor)| (id, self.read_decision(anchor, id).await);
         let decisions = BTreeMap::from_iter(join_all(batches.into_iter().map(read_decision)).await);
         let resolve_value = async |(key, value)| match value {
-            FullValue::Plain(value) => Ok(value),
+            FullValue::Plain(value) => Some(Ok(value)),
             FullValue::Envelope(stored) => {
-                self.resolve_envelope(key, stored.decode(), &decisions).await
+                self.resolve_envelope(key, stored.decode(), &decisions).await.transpose()
             }
         };
-        join_all(entries.into_iter().map(resolve_value)).await
+        let values = join_all(entries.into_iter().map(resolve_value)).await;
+        values.into_iter().map_while(|value| value).collect()
     }
 
+    /// Returns `None` if the overflow nodes of a later value have been reused. Only the caller can ask the holder.
     async fn resolve_envelope(
         &self,
         key: &[u8],
         envelope: Envelope<'_>,
         decisions: &BTreeMap<BatchId, Result<Decision, Error>>,
-    ) -> Result<Option<Vec<u8>>, Error> {
+    ) -> Result<Option<Option<Vec<u8>>>, Error> {
         let context = &self.routes;
         if !context.session.directory.is_live(envelope.id.lease) {
             context.abandoned_keys.add_item(copy_bytes(key));
@@ -157,11 +166,12 @@ impl EnvelopeReader {
             || (decision == Decision::Finished
                 && context.fabric.has_bug(SeededBug("skip-second-intent-read")))
         {
-            return Ok(envelope.get_initial_value().map(<[u8]>::to_vec));
+            return Ok(Some(envelope.get_initial_value().map(<[u8]>::to_vec)));
         }
         // The intent may have been corrected before the commit, or settled after it.
         context.fabric.count_event("intent_read_again");
-        Ok(match self.read_value(key, true).await? {
+        let Some(stored) = self.read_stored(key).await? else { return Ok(Some(None)) };
+        Ok(self.read_full_value(key, stored).await.map(|value| match value {
             FullValue::Plain(value) => value,
             FullValue::Envelope(stored) => match stored.decode() {
                 current if current.id == envelope.id => {
@@ -169,6 +179,6 @@ impl EnvelopeReader {
                 }
                 later => later.get_initial_value().map(<[u8]>::to_vec),
             },
-        })
+        }))
     }
 }

@@ -36,7 +36,8 @@ impl Reader {
             Some(FullValue::Plain(value)) => (value, leaf),
             Some(envelope) => {
                 let values = Box::pin(reader.envelopes.resolve_values(vec![(key, envelope)]));
-                (values.await.swap_remove(0)?, None)
+                let Some(value) = values.await.pop() else { return Ok(None) };
+                (value?, None)
             }
         };
         Ok(Some(LocatedValue { value: value.map(Bytes::from_vec), leaf }))

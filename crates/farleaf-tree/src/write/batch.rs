@@ -111,10 +111,10 @@ impl BatchCommitter {
     pub(super) async fn post_operations(
         &self,
         guard: &mut Guard,
-        operations: Vec<Operation>,
+        mut operations: Vec<Operation>,
         taken_at: Timestamp,
     ) -> Result<(Answers, PostedCommit), BatchError> {
-        let transfers = self.transfer_large_values(guard, &operations).await;
+        let transfers = self.transfer_large_values(guard, &mut operations).await;
         let (batch, staging) = self.stage_batch(guard, operations, transfers);
         let encoded = self.encode_batch(guard, batch, staging, taken_at).await?;
         Ok(self.post_batch(guard.get_state(), encoded).await)

@@ -106,7 +106,7 @@ impl BatchCommitter {
         &self,
         guard: &mut Guard,
         operations: &'a [Operation],
-        (references, large_values): (&'a [Reference], &LargeValues),
+        (references, large_values): (&'a [Reference], &'a LargeValues),
         arena: &'a Bump,
         evaluation: &mut Evaluation<'a>,
     ) {
@@ -159,7 +159,11 @@ impl BatchCommitter {
         &self,
         guard: &Guard,
         (index, operation): (usize, &'a Operation),
-        (stored, reference, large_values): (Option<StoredValue<'_>>, &'a Reference, &LargeValues),
+        (stored, reference, large_values): (
+            Option<StoredValue<'_>>,
+            &'a Reference,
+            &'a LargeValues,
+        ),
         arena: &'a Bump,
         evaluation: &mut Evaluation<'a>,
     ) {
@@ -168,7 +172,12 @@ impl BatchCommitter {
             false => it.bytes,
         });
         let result = match operation.get_action() {
-            Action::Write(write) => {
+            Action::Write(mut write) => {
+                // The transfer may have corrected the envelope.
+                if let Some(Ok(reference)) = reference.as_ref().filter(|_| write.stores_envelope())
+                {
+                    write.value = Some(&large_values[reference]);
+                }
                 let candidate =
                     Candidate { index, operation, write, stored, current, reference, arena };
                 return self.evaluate_write(guard, candidate, evaluation);

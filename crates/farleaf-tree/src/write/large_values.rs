@@ -1,5 +1,6 @@
 //! The transfers of large values that precede the evaluation of a batch.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use farleaf_pool::{NoWritableNode, Priority};
@@ -7,10 +8,12 @@ use futures::future::join_all;
 
 use super::batch::BatchCommitter;
 use crate::format::cursor::BlockCursor;
+use crate::format::envelope::Envelope;
 use crate::format::node::Node;
 use crate::format::overflow::{MAX_INLINE_BYTES, mark_envelope};
 use crate::locks::Guard;
 use crate::operation::Operation;
+use crate::request::{BatchStep, ConditionRef};
 
 /// The reference to the new value of a write, if that is large.
 pub(super) type Reference = Option<Result<Vec<u8>, NoWritableNode>>;
@@ -34,13 +37,27 @@ impl BatchCommitter {
     pub(super) async fn transfer_large_values(
         &self,
         guard: &mut Guard,
-        operations: &[Operation],
+        operations: &mut [Operation],
     ) -> Option<(Vec<Reference>, LargeValues)> {
         needs_transfer(guard, operations).then_some(())?;
         guard.decode_entries();
+        // A repeated prepare step wraps the value of the leaf, so it must precede the other writes of its key.
+        for run in operations.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
+            if let Some(index) = run.iter().position(|it| find_repeated_prepare(it).is_some()) {
+                run[..=index].rotate_right(1);
+            }
+        }
+        let operations = &*operations;
         let transfer = async {
-            let references = self.write_large_values(operations).await;
-            let large_values = self.read_large_values(&guard.node, operations, &references).await;
+            let mut large_values = self.read_large_values(&guard.node, operations).await;
+            let get_value = |operation| get_new_value(&guard.node, &large_values, operation);
+            let values = Vec::from_iter(operations.iter().map(get_value));
+            let references = self.write_large_values(operations, &values).await;
+            if operations.iter().any(reads_value) {
+                large_values.extend(references.iter().zip(values).filter_map(
+                    |(reference, value)| Some((reference.clone()?.ok()?, value?.into_owned())),
+                ));
+            }
             (references, large_values)
         };
         Some(Box::pin(self.run_transfer(operations, transfer)).await)
@@ -59,33 +76,29 @@ impl BatchCommitter {
         result
     }
 
-    /// Writes all large values at once, before it is known whose conditions hold.
-    async fn write_large_values(&self, operations: &[Operation]) -> Vec<Reference> {
-        let write_value = async |operation: &Operation| {
-            let ((key, value), write) = get_large_value(operation).zip(operation.get_write())?;
+    /// Writes the large `values` of `operations` at once, before it is known whose conditions hold.
+    async fn write_large_values(
+        &self,
+        operations: &[Operation],
+        values: &[Option<Cow<'_, [u8]>>],
+    ) -> Vec<Reference> {
+        let write_value = async |(operation, value): (&Operation, &Option<Cow<'_, [u8]>>)| {
+            let (value, write) = value.as_deref().zip(operation.get_write())?;
             let priority =
                 if write.removes_envelope() { Priority::Structure } else { Priority::Growth };
-            let mut reference = self.structure.overflow.write_value(key, value, priority).await;
+            let mut reference =
+                self.structure.overflow.write_value(write.key, value, priority).await;
             reference
                 .iter_mut()
                 .filter(|_| write.stores_envelope())
                 .for_each(|it| mark_envelope(it));
             Some(reference)
         };
-        join_all(operations.iter().map(write_value)).await
+        join_all(operations.iter().zip(values).map(write_value)).await
     }
 
-    /// Returns every large value that one of `operations` may need: those of `node`, which are each
-    /// read once and all at once, and the new ones of `references`.
-    async fn read_large_values(
-        &self,
-        node: &Node,
-        operations: &[Operation],
-        references: &[Reference],
-    ) -> LargeValues {
-        if !operations.iter().any(reads_value) {
-            return LargeValues::new();
-        }
+    /// Returns the large values of `node` that `operations` may need, which are each read once and all at once.
+    async fn read_large_values(&self, node: &Node, operations: &[Operation]) -> LargeValues {
         let keys = operations.iter().filter(|it| reads_value(it)).map(|it| it.get_key());
         let positions = keys.filter_map(|key| node.entries.search_key(key).ok());
         let positions: BTreeSet<_> =
@@ -95,11 +108,7 @@ impl BatchCommitter {
                 (node.entries.get_key(position), node.entries.get_value(position));
             (reference.to_vec(), self.read_large_value(key, reference).await)
         };
-        let old_values = join_all(positions.into_iter().map(read_value)).await;
-        let new_values = operations.iter().zip(references).filter_map(|(operation, reference)| {
-            Some((reference.clone()?.ok()?, get_large_value(operation)?.1.to_vec()))
-        });
-        new_values.chain(old_values).collect()
+        join_all(positions.into_iter().map(read_value)).await.into_iter().collect()
     }
 
     /// Reads the value of a reference in a locked leaf. That fails only if the lock has been lost,
@@ -124,8 +133,31 @@ fn has_large_value(operation: &Operation) -> bool {
     operation.header.get_value_length() > MAX_INLINE_BYTES
 }
 
-/// Returns the key and the value of such a write.
-fn get_large_value(operation: &Operation) -> Option<(&[u8], &[u8])> {
+/// Returns the large envelope of a prepare step whose owner has learned a previous value from an earlier one.
+fn find_repeated_prepare(operation: &Operation) -> Option<Envelope<'_>> {
     let write = operation.get_write().filter(|_| has_large_value(operation))?;
-    Some((write.key, write.value?))
+    matches!(write.condition, ConditionRef::BatchStep(BatchStep::Prepare)).then_some(())?;
+    Envelope::decode(write.value?).filter(|envelope| envelope.previous.is_some())
+}
+
+/// Returns the large value that `operation` writes. The envelope of a repeated prepare step gets the value of `node` as
+/// its previous one, since other writes may replace that before each repetition.
+fn get_new_value<'a>(
+    node: &Node,
+    large_values: &LargeValues,
+    operation: &'a Operation,
+) -> Option<Cow<'a, [u8]>> {
+    let write = operation.get_write().filter(|_| has_large_value(operation))?;
+    if let Some(envelope) = find_repeated_prepare(operation)
+        && let stored =
+            node.entries.search_key(write.key).ok().map(|it| node.entries.get_stored(it))
+        && !stored.is_some_and(|it| it.is_envelope())
+    {
+        let previous =
+            stored.map(|it| if it.is_overflow() { &large_values[it.bytes][..] } else { it.bytes });
+        if previous != envelope.previous {
+            return Some(Envelope { previous, ..envelope }.encode().into());
+        }
+    }
+    write.value.map(Cow::from)
 }
