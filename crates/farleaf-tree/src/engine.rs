@@ -278,7 +278,7 @@ impl Engine {
     /// Returns whether the requests and the listings of fences have reached `max_pending`.
     #[inline]
     fn is_full(&self) -> bool {
-        self.get_pending_count() + Rc::strong_count(&self.fence_tasks)
+        self.worker.pending.get_submitted_count() + Rc::strong_count(&self.fence_tasks)
             > self.worker.options.max_pending
     }
 

@@ -282,6 +282,13 @@ impl PendingTable {
         state.requests.len() + state.detached_count
     }
 
+    /// As [`PendingTable::get_request_count`], without the steps. Those can outlast their requests.
+    #[inline]
+    pub(crate) fn get_submitted_count(&self) -> usize {
+        let state = self.state.borrow();
+        state.requests.len() + state.detached_count - state.steps.len()
+    }
+
     /// Returns when the timeout of a pending request began.
     pub(crate) fn get_start_time(&self, id: RequestId) -> Option<Timestamp> {
         Some(self.state.borrow().find(id)?.started_at)

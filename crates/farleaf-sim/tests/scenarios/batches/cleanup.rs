@@ -179,3 +179,13 @@ fn the_repetition_of_a_large_batch_commits_within_2_s_of_the_crash_of_its_owner(
     event.observe_network(&cluster.network);
     cluster.finish();
 }
+
+#[test]
+fn the_steps_that_settle_a_batch_do_not_count_toward_max_pending() {
+    let mut cluster = create_cluster(1, None, Duration::from_secs(5));
+    cluster.engine_options.max_pending = 10;
+    let worker = cluster.connect_worker();
+    assert!(run_batch(&mut cluster, worker, &create_batch(0..100, b"value")).unwrap().applied);
+    assert_eq!(get_value(&mut cluster, worker, &create_key(0)).unwrap()[..], *b"value");
+    cluster.finish();
+}
