@@ -50,7 +50,7 @@ pub use network::{
 };
 pub use plan::Plan;
 pub use required_event::RequiredEvent;
-pub use run::{RunReport, run_seed};
+pub use run::{RunReport, has_slow_disks, run_seed};
 pub use runner::WorkloadRunner;
 pub use scale::{PhaseCost, run_at_scale};
 pub use workload::atomic::AtomicShape;

@@ -85,6 +85,8 @@ pub struct NetworkOptions {
     pub zone_count: usize,
     /// With one, the servers that start from now on have a redo log.
     pub disk: Option<DiskOptions>,
+    /// Each checkpoint takes at least this long, as if its server had many more pages.
+    pub min_checkpoint_time: Duration,
     /// The bug that is enabled on hosts that start from now on.
     pub seeded_bug: Option<SeededBug>,
     /// Each new link to this server fails for lack of a descriptor on its host.
@@ -111,6 +113,7 @@ impl Default for NetworkOptions {
             },
             zone_count: 0,
             disk: None,
+            min_checkpoint_time: Duration::ZERO,
             seeded_bug: None,
             server_without_socket: None,
         }

@@ -12,6 +12,7 @@ use crate::cluster::{Cluster, OutcomeCounts};
 use crate::fault::{Fault, FaultClass, Injection, choose_crash};
 use crate::health::LOCK_RECOVERY_TIME;
 use crate::load::Load;
+use crate::network::DiskOptions;
 use crate::plan::Plan;
 use crate::requests::create_delete;
 use crate::workload::atomic::AtomicShape;
@@ -47,6 +48,11 @@ const ZONE_EPISODES: &[&[FaultClass]] = &[
     &[Zone, Membership],
     &[Zone, Restart],
 ];
+/// See [`has_slow_disks`].
+const SLOW_DISK: DiskOptions =
+    DiskOptions { sync_time: Duration::from_micros(500), log_bytes: 2 << 20 };
+const SLOW_DISK_BYTES_PER_SECOND: u64 = 25_000_000;
+const SLOW_CHECKPOINT_TIME: Duration = Duration::from_millis(1500);
 /// The requests that must succeed after the last fault.
 const FINAL_REQUESTS: usize = 100;
 /// A vote that a `Memory` fault has started can still evict a server this long after the fault has
@@ -70,6 +76,11 @@ pub struct RunReport {
     pub fingerprint: u64,
 }
 
+/// Returns whether the run of `seed`, which has `plan`, has checkpoints that outlast the silence timeout.
+pub fn has_slow_disks(seed: u64, plan: &Plan) -> bool {
+    plan.cluster.network.disk.is_some() && seed % 4 == 3
+}
+
 /// Runs the simulation that `seed` stands for.
 ///
 /// # Panics
@@ -90,6 +101,11 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     if upgrade_episode.is_some() {
         plan.cluster.network.memory.max_level = FormatLevel::LEVEL_3;
     }
+    let has_slow_disks = has_slow_disks(seed, &plan);
+    if has_slow_disks {
+        let network = &mut plan.cluster.network;
+        (network.disk, network.min_checkpoint_time) = (Some(SLOW_DISK), SLOW_CHECKPOINT_TIME);
+    }
     tracing::info!("{plan:?}, {atomic_shape:?}, upgrade in episode {upgrade_episode:?}");
     let mut run = Run {
         cluster: Cluster::new(random.u64(..), plan.cluster.clone()),
@@ -107,6 +123,9 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     }
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
     plan.noise.apply(&mut run.cluster, &mut run.random);
+    for server in run.cluster.get_servers().into_iter().filter(|_| has_slow_disks) {
+        run.cluster.network.set_disk_bandwidth(server, Some(SLOW_DISK_BYTES_PER_SECOND));
+    }
     if let Some(free_value_count) = plan.free_value_count {
         let worker = run.cluster.get_workers()[0];
         let keys = run.cluster.fill_pool(worker);
@@ -115,6 +134,7 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         }
     }
     run.load.run_requests(&mut run.cluster, run.random.usize(..2 * plan.burst_size));
+    assert!(!has_slow_disks || run.get_eviction_count() == 0, "an eviction before the first fault");
     for index in 0..plan.episode_count {
         if upgrade_episode == Some(index) {
             run.run_rolling_upgrade()
@@ -122,8 +142,9 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
             run.run_episode(None)
         }
     }
-    // A link that cannot carry the load is a fault too: requests may time out on it.
+    // A link that cannot carry the load is a fault too: requests may time out on it. So is such a disk.
     run.cluster.network.options.server_link = None;
+    run.cluster.network.options.min_checkpoint_time = Duration::ZERO;
     run.check_liveness(plan.cluster.engine.timeout);
     if atomic_shape.transfer_percent > 0 {
         run.cluster.submit(run.cluster.get_workers()[0], atomic_shape.create_audit());

@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use farleaf_fabric::SeededBug;
-use farleaf_sim::{Campaign, Plan, Summary, run_seed};
+use farleaf_sim::{Campaign, Plan, Summary, has_slow_disks, run_seed};
 
 /// A search for a coverage mark or a seeded bug fails after this many seeds.
 const MAX_SEEDS: u64 = 3000;
@@ -150,4 +150,13 @@ fn seeds_catch_a_log_that_lacks_what_clients_have_seen() {
     ] {
         search_quick_seeds(bug, |plan| plan.cluster.network.disk.is_some());
     }
+}
+
+#[test]
+fn seeds_catch_a_log_without_backpressure() {
+    let seeds = (0..MAX_SEEDS).filter(|&seed| {
+        let (plan, _) = Plan::from_seed(seed);
+        has_slow_disks(seed, &plan) && plan.free_value_count.is_some()
+    });
+    assert!(!run_seeds(seeds, Some(SeededBug("no-log-backpressure"))).failures.is_empty());
 }

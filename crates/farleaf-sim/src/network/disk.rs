@@ -45,6 +45,8 @@ struct RunningCheckpoint {
     copies: Vec<(usize, Vec<u8>)>,
     /// The position that must be durable before the next step.
     required_position: u64,
+    /// The time of the syncs since its start.
+    elapsed: Duration,
 }
 
 impl Disk {
@@ -98,23 +100,25 @@ impl Disk {
         used_bytes as f64 >= self.options.log_bytes as f64 * CHECKPOINT_START_SHARE
     }
 
-    fn advance_checkpoint(&mut self, memory: &Memory, batch_page_count: usize) {
+    fn advance_checkpoint(&mut self, memory: &Memory, batch_page_count: usize, min_time: Duration) {
         let log = get_log(memory);
         let Some(running) = &mut self.checkpoint else {
             if self.is_checkpoint_due(log) {
                 let checkpoint = memory.begin_checkpoint();
                 let required_position = log.get_end_position();
                 self.backpressure.start_checkpoint(required_position - self.image.position);
-                let (uncopied_pages, copies) = Default::default();
+                let (uncopied_pages, copies, elapsed) = Default::default();
                 self.checkpoint = Some(RunningCheckpoint {
                     checkpoint,
                     uncopied_pages,
                     copies,
                     required_position,
+                    elapsed,
                 });
             }
             return;
         };
+        running.elapsed += self.sync_time;
         if running.required_position > log.get_durable_position() {
             return;
         }
@@ -124,13 +128,14 @@ impl Disk {
             dirty_pages.list_pages().collect()
         });
         self.image.pages.extend(running.copies.drain(..));
-        if uncopied_pages.is_empty() {
+        if uncopied_pages.is_empty() && running.elapsed >= min_time {
             let Checkpoint { position, state, .. } = self.checkpoint.take().unwrap().checkpoint;
             self.image.commit_checkpoint(position, state);
             return self.backpressure.finish_checkpoint();
         }
-        let uncopied_share = uncopied_pages.len() as f64 / dirty_pages.count_pages() as f64;
-        self.backpressure.record_progress(1.0 - uncopied_share);
+        let uncopied_share = uncopied_pages.len() as f64 / dirty_pages.count_pages().max(1) as f64;
+        let time_share = running.elapsed.div_duration_f64(min_time);
+        self.backpressure.record_progress(time_share.min(1.0 - uncopied_share));
         let pages = uncopied_pages.drain(uncopied_pages.len().saturating_sub(batch_page_count)..);
         running.copies.extend(pages.map(|page_index| copy_page(memory, page_index)));
         running.required_position = log.get_end_position();
@@ -220,7 +225,7 @@ impl Network {
             let batch_page_count = server.disk_bytes_per_second.map_or(PAGES_PER_SYNC, |rate| {
                 ((rate as f64 * CHECKPOINT_BATCH_TIME.as_secs_f64()) as usize).div_ceil(PAGE_BYTES)
             });
-            disk.advance_checkpoint(memory, batch_page_count);
+            disk.advance_checkpoint(memory, batch_page_count, self.options.min_checkpoint_time);
             disk.confirm_position(log, log.get_durable_position());
             for index in self.find_pipes(|pipe| pipe.server == id) {
                 let is_waiting = self.has_blocked_frame(index)
