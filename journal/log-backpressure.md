@@ -27,6 +27,9 @@ Three details came from thinking the loop through:
 - A worker that waits for its rate sends nothing, so it would learn of a higher rate only with its next heartbeat. The server pushes a notice when the rate has doubled.
 - 16 MiB of unsynced records take 670 ms at 25 MB/s, which is silence without any full ring. That limit now follows the measured disk, and long syncs of large blocks lower the rate too.
 
+The first version had a gap: if only the writes of a checkpoint hung, the log went on, the rate fell towards 1 KiB/s, and the server held back the whole pool without ever being evicted.
+The log writer now stops while the writers are limited and the checkpoint has written nothing for 10 s.
+
 ## Measurements
 
 All ran on four cores of a shared machine with a load average of 40 to 60, in the development profile. A preloaded `pwrite64` limited the bandwidth. In the runs with 8 GiB it also discarded the bytes, so that four images fit the machine.

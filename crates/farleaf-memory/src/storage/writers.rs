@@ -25,6 +25,8 @@ const CHECKPOINT_END_SHARE: f64 = 0.75;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
 /// After this time without a record, the log writer seals the log and notices a stop.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
+/// A checkpoint that has written no batch for this time has stalled.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 10_000 });
 const NO_PANIC: &str = "no thread panics with the state of the writers";
 
 type PathCheck<'a> = &'a dyn Fn() -> io::Result<()>;
@@ -39,6 +41,8 @@ struct State {
     /// The used share of the ring that the checkpoint thread waits for.
     awaited_share: Option<f64>,
     backpressure: Backpressure,
+    /// When the running checkpoint has started, or written its last batch.
+    progressed_at: Option<Instant>,
     is_stopping: bool,
     failure: Option<io::Error>,
 }
@@ -46,6 +50,11 @@ struct State {
 impl State {
     fn get_used_bytes(&self) -> u64 {
         self.tail.offset - self.head_offset
+    }
+
+    fn has_stalled_checkpoint(&self) -> bool {
+        self.tail.position >= self.awaited_position
+            && self.progressed_at.is_some_and(|time| time.elapsed() > CHECKPOINT_TIMEOUT)
     }
 }
 
@@ -85,6 +94,7 @@ impl Writers {
             awaited_position: 0,
             awaited_share: None,
             backpressure: Backpressure::new(usable_bytes),
+            progressed_at: None,
             is_stopping: false,
             failure: None,
         };
@@ -180,6 +190,7 @@ impl Shared {
     /// Applies `update`, confirms the durable log, and sets the limits that follow.
     fn update_state(&self, update: impl FnOnce(&mut State)) {
         let mut state = self.lock_state();
+        let had_stalled = state.has_stalled_checkpoint();
         update(&mut state);
         let limits = state.backpressure.compute_limits(state.tail.position, state.get_used_bytes());
         self.get_log().confirm_with_limits(state.tail.position, limits);
@@ -187,7 +198,7 @@ impl Shared {
         self.metrics.log_used_bytes.set(state.get_used_bytes());
         // Most blocks concern no thread that waits.
         let is_due = state.awaited_share.is_some_and(|it| self.get_used_share(&state) >= it);
-        if state.awaited_position > 0 || is_due {
+        if state.awaited_position > 0 || is_due || had_stalled {
             self.changed.notify_all();
         }
     }
@@ -208,6 +219,10 @@ impl Shared {
             self.get_log().take_block(&mut records, IDLE_INTERVAL);
             if self.get_log().get_write_rate() > 0 {
                 self.update_state(|it| it.backpressure.record_idle_time(idle_from.elapsed()));
+                // The rate would hold back the writes of the whole pool without end. A silent server is evicted.
+                if self.wait_until(|state| !state.has_stalled_checkpoint()).is_err() {
+                    break;
+                }
             }
             let mut delay = Duration::ZERO;
             if is_sealed && records.is_empty() {
@@ -254,12 +269,13 @@ impl Shared {
             let mut state = self.wait_for_share(CHECKPOINT_START_SHARE, Duration::MAX)?;
             let (tail_offset, used_bytes) = (state.tail.offset, state.get_used_bytes());
             state.backpressure.start_checkpoint(used_bytes);
+            state.progressed_at = Some(Instant::now());
             let mut pacer = LogPacer { shared: self, start_share: self.get_used_share(&state) };
             drop(state);
             io_threads
                 .install(|| checkpointer.write_checkpoint(&self.memory, tail_offset, &mut pacer))?;
             self.update_state(|state| {
-                state.head_offset = tail_offset;
+                (state.head_offset, state.progressed_at) = (tail_offset, None);
                 state.backpressure.finish_checkpoint();
             });
             self.changed.notify_all();
@@ -276,7 +292,10 @@ struct LogPacer<'a> {
 
 impl Pacer for LogPacer<'_> {
     fn wait_for_turn(&mut self, progress: f64) -> io::Result<()> {
-        self.shared.update_state(|state| state.backpressure.record_progress(progress));
+        self.shared.update_state(|state| {
+            state.backpressure.record_progress(progress);
+            state.progressed_at = Some(Instant::now());
+        });
         let due_share = self.start_share + progress * (CHECKPOINT_END_SHARE - self.start_share);
         self.shared
             .wait_for_share(due_share.min(CHECKPOINT_END_SHARE), MAX_BATCH_INTERVAL)

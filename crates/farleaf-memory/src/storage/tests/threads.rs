@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use farleaf_fabric::{Region, SeededBug};
@@ -107,4 +107,31 @@ fn nothing_is_confirmed_after_a_failed_write_even_if_the_disk_recovers() {
     write_page(&memory, random);
     writers.stop();
     assert_eq!(log.get_durable_position(), durable_position);
+}
+
+#[test]
+fn a_stalled_checkpoint_that_limits_the_writers_stops_the_confirmations() {
+    let (disk, random) = (Disk::new(None), &mut Rng::with_seed(2));
+    let (memory, _writers) = start_writers(&disk);
+    let (log, stall) = (memory.get_log().unwrap(), Arc::new((Mutex::new(()), AtomicU64::new(0))));
+    let (guard, observed_stall) = (stall.0.lock().unwrap(), stall.clone());
+    disk.set_observer(move |barrier| {
+        if matches!(barrier, Barrier::Sync) {
+            observed_stall.1.fetch_add(1, Relaxed);
+            drop(observed_stall.0.lock());
+        }
+    });
+    wait_until(|| {
+        if log.get_write_rate() == 0 && log.get_durable_position() == log.get_end_position() {
+            write_page(&memory, random);
+        }
+        stall.1.load(Relaxed) > 0 && log.get_write_rate() > 0
+    });
+    // This exceeds `CHECKPOINT_TIMEOUT`.
+    std::thread::sleep(Duration::from_millis(300));
+    write_page(&memory, random);
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(log.get_durable_position() < log.get_end_position() && !log.is_full());
+    drop(guard);
+    wait_until(|| log.get_durable_position() == log.get_end_position());
 }
