@@ -29,6 +29,8 @@ repeating a range, which earlier readers tolerate, and a last unpaired fence mar
 The first design let `--accept-loss` run a salvage and defer the acceptance, as it did before. But a run that is killed between its last ballot and its output is repeated, and the repetition then accepts a list that nobody has seen.
 Passing the report to `--accept-loss` would close that, and break every script. So the two meanings were separated: with `--force` the option trusts old data and never accepts a range, and alone it accepts and never rebuilds.
 
+That still left one order: a restore, a second loss, a `recover` whose list nobody reads, and the acceptance. So a salvage after a restore blocks the acceptance until that restore is repeated or abandoned.
+
 ## A failed restore leaves the pool closed
 
 Opening the pool again after a damaged file would let clients read every key as absent, and their first write would block the next attempt. The cost is one `restore --abandon` for an operator who wants the empty pool.
@@ -38,3 +40,4 @@ Opening the pool again after a damaged file would let clients read every key as 
 Nothing on the path of a request. A repair takes two more epochs and one range delete per emptied range. A trusted rollback now reads every node. `--accept-loss` no longer implies `--force`.
 
 **Test.** `backups/drills.rs` draws writes, deletes, batches, a crash, dumps, an eviction and one or two double losses on real processes. It restores all files in a random order, and compares every key with a model before and after the replay.
+90 seeds passed on two cores. With the `restore` or the `recover` of the previous code, all three of its tests fail.

@@ -36,7 +36,9 @@ pub enum RecoveryRisk {
     UnverifiedMembers { address: String },
     #[error("the pool may have lost key ranges that no finished recovery has listed")]
     UnlistedLoss,
-    #[error("a restore has begun to fill the lost ranges, and has not finished")]
+    #[error(
+        "a restore has begun to fill the lost ranges, and has not finished since the last recovery"
+    )]
     UnfinishedRepair,
 }
 

@@ -57,6 +57,8 @@ pub struct PoolHistory {
     pub mixed_ranges: Vec<KeyRange>,
     /// The record of those ranges with its contents, if it is intact. [`recover_pool`](crate::recover_pool) can use a copy.
     pub loss_record: Option<(LossRecord, Vec<u8>)>,
+    /// Whether they were restored only before the last recovery, which may have added others.
+    pub has_outdated_repair: bool,
     /// The progress of restores.
     pub restore: RestoreState,
     /// Whether the tree has taken a write since the pool was formatted.
@@ -89,6 +91,7 @@ async fn read_and_release(lease: &Lease) -> Result<PoolHistory, JoinError> {
         pool_id: configuration.pool_id,
         loss_epoch: configuration.salvage_epoch.0,
         lost_ranges: KeyRangeSet(list.merge_classes()).list_ranges(),
+        has_outdated_repair: list.has_outdated_repair(configuration),
         emptied_ranges: KeyRangeSet(list.emptied).list_ranges(),
         mixed_ranges: KeyRangeSet(list.mixed).list_ranges(),
         loss_record: configuration.loss_record.zip(record.join_chunks()),

@@ -148,7 +148,8 @@ fn describe_refusal(risk: &RecoveryRisk) -> String {
             "Run `farleaf recover` without --accept-loss, and fill the ranges that it lists."
         }
         RecoveryRisk::UnfinishedRepair => {
-            "Wait for `farleaf restore --ranges`, repeat it, or give it up with `farleaf restore --abandon`."
+            "Wait for `farleaf restore --ranges`, repeat it with a new report, or give it up with \
+             `farleaf restore --abandon`."
         }
         _ if risk.may_serve_old_data() => {
             "To give up any newer values and serve the data that the pool has, repeat with --force \

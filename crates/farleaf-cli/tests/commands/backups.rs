@@ -237,6 +237,19 @@ fn a_loss_is_not_accepted_during_its_repair_and_an_abandoned_repair_stores_nothi
 }
 
 #[test]
+fn a_loss_that_follows_the_repair_is_not_accepted_without_another() {
+    let (mut site, ..) = start_changed_site();
+    drop(site.lose_servers("lost.json"));
+    site.run("restore --ranges lost.json old.dump");
+    site.pool.wait_for_redundancy();
+    site.pool.nodes.rotate_left(2);
+    drop(site.lose_servers("lost.json"));
+    site.expect_verdict("recover --accept-loss", "REFUSED: a restore has begun");
+    site.run("restore --abandon");
+    site.run("recover --accept-loss");
+}
+
+#[test]
 fn a_new_pool_answers_nobody_before_the_first_byte_of_its_dump() {
     let (source, target) = (Site::start(3, &create_entries(1, 1)), Site::start(3, &Entries::new()));
     source.run("dump index.dump");

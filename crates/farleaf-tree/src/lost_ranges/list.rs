@@ -4,6 +4,8 @@
 //! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the `first_epoch`.
 //! Release 0.6.0 writes none, so its ranges are all mixed. It ignores that fence and the repetitions.
 
+use farleaf_membership::Configuration;
+
 use super::LostRanges;
 use crate::request::{Bytes, Span};
 
@@ -30,6 +32,15 @@ impl LossList {
     /// Returns the union of the classes.
     pub(crate) fn merge_classes(&self) -> LostRanges {
         self.emptied.unite(&self.current).unite(&self.mixed)
+    }
+
+    /// Returns whether the last restore into the ranges of this list has preceded the last recovery, which may have
+    /// added others.
+    pub(crate) fn has_outdated_repair(&self, configuration: &Configuration) -> bool {
+        let epoch = configuration.restore.get_repair().loss_epoch;
+        configuration.loss_record.is_some()
+            && epoch > self.first_epoch as u32
+            && epoch != configuration.salvage_epoch.0 as u32
     }
 
     /// Moves `spans` to the class `emptied`.

@@ -116,8 +116,10 @@ pub async fn recover_pool(
     let (damage, refusal, configuration, record) = recovery.inspect_pool(inspect).await?;
     let mut loss_list = record.decode_list(|| None);
     refresh_clock(fabric).await;
+    let needs_repair =
+        recovery.accepts_lost_ranges() && loss_list.has_outdated_repair(&configuration);
     let mut report = RecoveryReport {
-        refusal,
+        refusal: refusal.or(needs_repair.then_some(RecoveryRisk::UnfinishedRepair)),
         missing_servers: damage.missing_servers,
         lost_shards: damage.lost_shard_count,
         pool_id: configuration.pool_id,

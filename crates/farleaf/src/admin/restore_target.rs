@@ -106,8 +106,10 @@ pub fn abandon_restore(options: &Options) -> Result<bool, AdminError> {
     let mut target = RestoreTarget::connect(options, &RestoreOptions::default())?;
     let old_state = target.history.restore;
     let mut state = RestoreState { phase: RestorePhase::Idle, ..old_state };
-    if let repair @ Repair { owner: Some(_), .. } = state.get_repair() {
-        state = state.with_repair(Repair { owner: None, ..repair });
+    let (repair, loss_epoch) = (state.get_repair(), target.history.loss_epoch as u32);
+    if repair.owner.is_some() || target.history.has_outdated_repair {
+        let is_complete = repair.is_complete && repair.loss_epoch == loss_epoch;
+        state = state.with_repair(Repair { owner: None, loss_epoch, is_complete, ..repair });
     }
     target.set_state(state)?;
     Ok(state != old_state)
