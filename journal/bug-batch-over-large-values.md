@@ -18,4 +18,8 @@ Such a batch could succeed only if its envelopes referred to the present overflo
 
 ## Cost and limits
 
-A batch of more than 128 keys, or one beside that many running keys, takes one more round trip and a lookup for each key. A batch over more than 32 MiB used to succeed with a long timeout, and is now refused. A value that grows between the lookup and the step is not counted. A worker that settles the batches of others has only their bounds.
+A batch of more than 128 keys, or one beside that many running keys, takes one more round trip and a lookup for each key, unless it is direct. In the simulator, `paired-updates` on 200,000 entries with two workers and a round trip of 1 ms is such a case. At 100,000 and 150,000 operations per second it took 10 and 15% more bytes and 4 and 7% more verbs than a build without the lookups. The p50 of a batch rose from 20 to 22 ms and from 22 to 24 ms, and the p99 by a third. That build also lacked the pause between groups.
+
+A holder could instead refuse the first step on a large value without returning it, which would cost small values nothing. That needs a new message, and a second attempt. It was not built.
+
+A batch over more than 32 MiB used to succeed with a long timeout, and is now refused. A value that grows between the lookup and the step is not counted. A worker that settles the batches of others has only their bounds.

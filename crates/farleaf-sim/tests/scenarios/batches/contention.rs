@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_membership::force_drain_server;
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, HostId};
+use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
 use farleaf_tree::{Error, MAX_VALUE_BYTES, Request, WriteBatch};
 
 use super::full_pools::create_nearly_full_pool;
@@ -154,21 +154,21 @@ fn a_batch_commits_on_a_key_whose_large_value_other_workers_replace_all_the_time
 
 #[test]
 fn a_distant_reader_that_has_met_an_intent_gets_a_large_value_whose_nodes_are_reused_at_once() {
-    let (mut cluster, writer) = create_nearly_full_pool(5);
-    let reader = cluster.connect_worker();
-    cluster.network.set_host_delay(reader, Duration::from_millis(40));
-    let mut values = (0_u32..).map(|index| index.to_le_bytes().repeat(MAX_VALUE_BYTES / 4));
-    // The intent is stored inline, and its batch commits 200 ms later.
-    for start_ms in (100..200).step_by(20) {
-        let mut delays = [0, 0, 200].into_iter().map(Duration::from_millis);
+    let mut event = RequiredEvent::new("intent_read_again");
+    for start_ms in (60..200).step_by(20) {
+        let (mut cluster, writer) = create_nearly_full_pool(5);
+        let reader = cluster.connect_worker();
+        cluster.network.set_host_delay(reader, Duration::from_millis(40));
+        // The batch has too many keys for a direct attempt. It wraps them, and commits 200 ms later.
+        let mut delays = [0; 10].into_iter().chain([200]).map(Duration::from_millis);
         let draw_delay = move || delays.next().unwrap_or_default();
         cluster.network.get_fabric(writer).set_step_delays(draw_delay);
-        cluster.execute(writer, create_put(b"key", b"small")).unwrap();
         let mut batch = WriteBatch::new();
-        batch.put("a", [0; 2000]).put("key", "small");
-        cluster.submit(writer, Request::Batch(batch));
+        (0..9).for_each(|index| _ = batch.put([b'a', index], "small"));
+        cluster.submit(writer, Request::Batch(batch.put("key", "small").clone()));
         cluster.run_for(Duration::from_millis(start_ms));
         let tag = cluster.submit(reader, create_get(b"key"));
+        let mut values = (0_u32..).map(|index| index.to_le_bytes().repeat(MAX_VALUE_BYTES / 4));
         while cluster.is_pending(tag) {
             if cluster.get_pending_count(Some(writer)) == 0 {
                 cluster.submit(writer, create_put(b"key", &values.next().unwrap()));
@@ -176,10 +176,12 @@ fn a_distant_reader_that_has_met_an_intent_gets_a_large_value_whose_nodes_are_re
             cluster.run_for(Duration::from_millis(1));
         }
         assert_eq!(cluster.wait_for_completion(tag).result.err(), None);
-        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        let miss_count = cluster.network.get_event_count("overflow_value_replaced");
+        assert!(miss_count <= 25, "the reader has found the value replaced {miss_count} times");
+        event.observe_network(&cluster.network);
+        cluster.network.set_host_delay(reader, Duration::ZERO);
+        cluster.finish();
     }
-    cluster.network.set_host_delay(reader, Duration::ZERO);
-    cluster.finish();
 }
 
 #[test]
@@ -203,4 +205,33 @@ fn a_batch_whose_keys_have_too_many_bytes_of_values_is_refused_without_reading_t
     assert!(get_received_bytes(&cluster) - initial_bytes < 4 << 20);
     assert!(run_batch(&mut cluster, worker, &create_deletes(MAX_KEY_COUNT)).unwrap().applied);
     assert_eq!(cluster.finish().entries, 1);
+}
+
+#[test]
+fn consecutive_batches_starve_no_single_write_of_another_worker() {
+    for (client_count, key_count) in [(1, 2), (4, 2), (1, 200), (4, 200)] {
+        let mut cluster = create_cluster(4, Duration::from_secs(1));
+        let [owner, writer] = [(); 2].map(|()| cluster.connect_worker());
+        load_entries(&mut cluster, owner, 0..1000);
+        let mut batch = WriteBatch::new();
+        (0..key_count)
+            .for_each(|index| _ = batch.put(create_key(index * 999 / (key_count - 1)), "batch"));
+        for round in 0..20 {
+            let mut tag = None;
+            for time_ms in 0.. {
+                if cluster.get_pending_count(Some(owner)) < client_count {
+                    cluster.submit(owner, Request::Batch(batch.clone()));
+                }
+                if time_ms == 100 + round {
+                    tag = Some(cluster.submit(writer, create_put(&create_key(0), b"single")));
+                }
+                cluster.run_for(Duration::from_millis(1));
+                if let Some(tag) = tag.filter(|&tag| !cluster.is_pending(tag)) {
+                    cluster.wait_for_completion(tag).result.unwrap();
+                    break;
+                }
+            }
+        }
+        cluster.finish();
+    }
 }
