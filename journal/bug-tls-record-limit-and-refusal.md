@@ -8,4 +8,4 @@
 
 **Fix.** With TLS 1.2 the server prefers ChaCha20-Poly1305, which has no such limit and is slower than AES-GCM on most servers. If a client offers only AES-GCM, its connection is closed ahead of the limit as at a graceful stop. A thread runs the handshakes of refused connections one at a time, with a short queue and 1 s for each.
 
-**Tests.** `test_tls_1_2_prefers_a_cipher_without_a_record_limit` and `test_the_refusal_at_the_connection_limit_is_encrypted`.
+**Tests.** One run with 16.5 million replies showed that close, with every applied `INCR` acknowledged. It is too slow for the suite, which has `test_tls_1_2_prefers_a_cipher_without_a_record_limit` and `test_the_refusal_at_the_connection_limit_is_encrypted`.

@@ -4,10 +4,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
+use farleaf_fabric::control::{MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS};
 use farleaf_membership::force_drain_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
-use farleaf_tree::{BatchOutcome, Bytes, Request, Response, WriteBatch};
+use farleaf_tree::{BatchOutcome, Bytes, MAX_VALUE_BYTES, Request, Response, WriteBatch};
 
 use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
 
@@ -146,4 +147,40 @@ fn a_batch_of_reads_is_linearizable_and_does_not_starve_beside_busy_single_write
         1
     )));
     assert!((0..4).any(|seed| !is_linearizable(seed, Some(SeededBug("watch-locked-node")), 2)));
+}
+
+/// Returns the most snapshots that a server has while clients keep all of a low priority, and batches of large values
+/// need theirs for long.
+fn count_snapshots(seeded_bug: Option<SeededBug>) -> usize {
+    let mut options = create_options(None, 64);
+    options.network.seeded_bug = seeded_bug;
+    let mut cluster = Cluster::new(1, options);
+    let [writer, reader] = [(); 2].map(|()| cluster.connect_worker());
+    let keys = Vec::from_iter((0..600).map(create_key));
+    execute_all(&mut cluster, writer, keys.iter().map(|it| create_put(it, &[0; MAX_VALUE_BYTES])));
+    let creations = vec![Request::CreateLowPrioritySnapshot; MAX_LOW_PRIORITY_SNAPSHOTS];
+    let _kept = execute_all(&mut cluster, writer, creations);
+    let (mut tags, mut max_count) = (Vec::new(), 0);
+    let neighbors = [0, 1].map(|index| Bytes::from_vec([&keys[index], &b"+"[..]].concat()));
+    for round in 0..2000 {
+        let puts = neighbors.iter().map(|key| create_put(key, &create_value(round)));
+        execute_all(&mut cluster, writer, puts);
+        if round % 200 == 0 {
+            let batch = create_read_batch(&[&keys[..], &neighbors].concat());
+            tags.push(cluster.submit(reader, batch));
+        } else if round % 2 == 0 {
+            tags.push(cluster.submit(reader, create_read_batch(&neighbors)));
+        }
+        let memory = cluster.network.get_memory(cluster.get_servers()[0]).unwrap();
+        max_count = max_count.max(memory.measure_snapshots().0);
+    }
+    assert!(tags.into_iter().all(|tag| cluster.wait_for_completion(tag).result.is_ok()));
+    max_count
+}
+
+#[test]
+fn the_batches_of_one_worker_take_at_most_one_snapshot_that_is_reserved_for_dumps() {
+    assert_eq!(count_snapshots(None), MAX_LOW_PRIORITY_SNAPSHOTS + 1);
+    let count = count_snapshots(Some(SeededBug("take-many-reserved-snapshots")));
+    assert!((MAX_LOW_PRIORITY_SNAPSHOTS + 2..=MAX_SNAPSHOTS).contains(&count), "count={count}");
 }

@@ -1,11 +1,12 @@
 //! The snapshots that this worker has created. It renews each in all of its sessions, until its last handle is dropped.
 
+use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use farleaf_fabric::Semaphore;
 use farleaf_fabric::control::{SNAPSHOT_TIMEOUT, SnapshotPriority};
+use farleaf_fabric::{SeededBug, Semaphore};
 use farleaf_pool::{CreationFailure, PoolSnapshot, SnapshotLinks};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -22,6 +23,8 @@ pub(crate) struct SnapshotOwner {
     context: Rc<Context>,
     creation_lock: Rc<Semaphore>,
     links: SnapshotLinks,
+    /// The latest that [`SnapshotOwner::try_create_snapshot`] has taken from the reserve, until it is released.
+    reserved_snapshot: RefCell<Weak<PoolSnapshot>>,
 }
 
 deref_to_context!(SnapshotOwner);
@@ -33,6 +36,7 @@ impl SnapshotOwner {
             context,
             creation_lock: Semaphore::new(1),
             links: SnapshotLinks::default(),
+            reserved_snapshot: RefCell::default(),
         });
         for snapshot in owner.worker.snapshots.borrow().iter() {
             owner.fabric.count_event("snapshot_outlived_session");
@@ -45,16 +49,27 @@ impl SnapshotOwner {
         let owner = self.clone();
         self.spawner.spawn(async move {
             let result = owner.create_snapshot(id, priority).await;
-            let response = result.map(|snapshot| Response::Snapshot(owner.add_snapshot(snapshot)));
+            let response =
+                result.map(|snapshot| Response::Snapshot(owner.add_snapshot(Arc::new(snapshot))));
             owner.worker.pending.complete(id, response, None);
         });
     }
 
-    /// Makes one attempt to create a snapshot for brief use. The snapshots of RESP clients cannot exclude it.
+    /// Makes one attempt to create a snapshot for brief use, with a low priority. If RESP clients have all of those, it
+    /// takes one that is reserved for dumps, but never two at a time.
     pub(crate) async fn try_create_snapshot(self: &Rc<Self>) -> Option<SnapshotHandle> {
         let _lock = self.creation_lock.acquire(1).await;
-        let snapshot = self.session.create_snapshot(&self.links, SnapshotPriority::Normal).await;
-        Some(self.add_snapshot(snapshot.ok()?))
+        let mut result = self.session.create_snapshot(&self.links, SnapshotPriority::Low).await;
+        if matches!(result, Err(CreationFailure::LimitReached))
+            && (self.reserved_snapshot.borrow().strong_count() == 0
+                || self.fabric.has_bug(SeededBug("take-many-reserved-snapshots")))
+        {
+            result = self.session.create_snapshot(&self.links, SnapshotPriority::Normal).await;
+            let snapshot = Arc::new(result.ok()?);
+            self.reserved_snapshot.replace(Arc::downgrade(&snapshot));
+            return Some(self.add_snapshot(snapshot));
+        }
+        Some(self.add_snapshot(Arc::new(result.ok()?)))
     }
 
     async fn create_snapshot(
@@ -82,8 +97,7 @@ impl SnapshotOwner {
         Err(Error::NotApplied(Cause::Timeout))
     }
 
-    fn add_snapshot(self: &Rc<Self>, snapshot: PoolSnapshot) -> SnapshotHandle {
-        let snapshot = Arc::new(snapshot);
+    fn add_snapshot(self: &Rc<Self>, snapshot: Arc<PoolSnapshot>) -> SnapshotHandle {
         let (handle, dropped) = SnapshotHandle::new(snapshot.clone());
         let own = (snapshot, dropped.shared());
         self.worker.snapshots.borrow_mut().push(own.clone());
