@@ -143,7 +143,9 @@ impl Admission {
     /// Returns whether over a quarter of the budget is allocated. Running reads have only reserved their memory.
     #[inline]
     pub(crate) fn has_large_buffers(&self) -> bool {
-        self.used_bytes > self.budget_bytes / 4 + self.running.reserved_bytes[Lane::Read as usize]
+        let [read_bytes, batch_bytes] =
+            [Lane::Read, Lane::ReadBatch].map(|lane| self.running.reserved_bytes[lane as usize]);
+        self.used_bytes > self.budget_bytes / 4 + read_bytes + batch_bytes
     }
 
     #[inline]
@@ -367,6 +369,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_large_transaction_of_reads_delays_only_others_of_its_kind() {
+        let (now, mut batch) = (Instant::now(), farleaf::WriteBatch::new());
+        let mut admission = Admission::new(256 << 20, now);
+        let [mut reader, mut other] = [0, 1].map(|index| Account::new(index, now));
+        batch.get("key");
+        let lane = Lane::for_request(&farleaf::Request::Batch(batch));
+        admission.add_operation(&mut reader, lane, 128 << 20);
+        admission.set_used_bytes(&mut reader, 128 << 20);
+        let grant = admission.create_grant(&mut other, 2, now, None, now);
+        assert_eq!(grant.is_admitted, [true, true, true, false]);
+    }
+
+    #[test]
     fn deletes_are_admitted_while_other_writes_wait() {
         let now = Instant::now();
         let mut admission = Admission::new(1 << 20, now);
@@ -374,7 +389,7 @@ mod tests {
         (0..MAX_RUNNING_COUNT).for_each(|_| admission.add_operation(&mut writer, Lane::Write, 0));
         admission.push_waiter(&mut writer, Lane::Write, now);
         let grant = admission.create_grant(&mut deleter, 2, now, None, now);
-        assert_eq!(grant.is_admitted, [true, false, true]);
+        assert_eq!(grant.is_admitted, [true, false, true, true]);
         admission.push_waiter(&mut deleter, Lane::Delete, now);
         assert_eq!([0; 2].map(|_| admission.pop_waiter(now).map(|it| it.1)), [Some(1), None]);
     }

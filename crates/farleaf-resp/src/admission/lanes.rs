@@ -15,12 +15,15 @@ pub(crate) enum Lane {
     Read,
     Write,
     Delete,
+    /// Transactions that only read. Each reserves the largest value for all of its keys, and can wait for a snapshot.
+    ReadBatch,
 }
 
 impl Lane {
     #[inline]
     pub(crate) fn for_request(request: &Request) -> Self {
         match request.is_read() {
+            true if matches!(request, Request::Batch(_)) => Self::ReadBatch,
             true => Self::Read,
             false if request.is_delete() => Self::Delete,
             false => Self::Write,
@@ -28,7 +31,7 @@ impl Lane {
     }
 }
 
-pub(crate) const LANES: [Lane; 3] = [Lane::Read, Lane::Write, Lane::Delete];
+pub(crate) const LANES: [Lane; 4] = [Lane::Read, Lane::Write, Lane::Delete, Lane::ReadBatch];
 
 /// The running operations of one connection or of all, indexed by [`Lane`].
 #[derive(Default)]

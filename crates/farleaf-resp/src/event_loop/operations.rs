@@ -58,8 +58,11 @@ impl EventLoop {
             if matches!(request, Request::DeleteRange(_)) {
                 self.range_deadlines.add_request(index, tag, connected_at);
             }
-            let started_at =
-                if lane == Lane::Read { started_at } else { started_at.min(connected_at) };
+            let started_at = if let Lane::Read | Lane::ReadBatch = lane {
+                started_at
+            } else {
+                started_at.min(connected_at)
+            };
             self.worker.submit_backdated(tag, request, started_at);
         }
     }

@@ -338,7 +338,9 @@ impl Pipeline {
             | Command::Keys(_)
             | Command::Snapshot
             | Command::Range(_) => None,
-            Command::Local(LocalCommand::Exec) if self.session.has_read_only_transaction() => None,
+            Command::Local(LocalCommand::Exec) if self.session.has_read_only_transaction() => {
+                Some(Lane::ReadBatch)
+            }
             _ => Some(Lane::Write),
         };
         room.refused_lane = lane.filter(|&lane| !grant.is_admitted[lane as usize]);
