@@ -33,12 +33,17 @@ impl WriteWatch {
 }
 
 impl Session {
-    /// Starts an interval for those of `nodes` that have no lock. It begins when this call returns.
+    /// Starts an interval for those of `nodes` that have no lock and await no copy. It begins when this call returns.
     pub async fn watch_nodes(&self, nodes: impl IntoIterator<Item = NodeId>) -> WriteWatch {
         // A shard without a backup takes no write in this epoch.
         let (replicated, mut nodes): (BTreeSet<_>, BTreeSet<_>) =
             nodes.into_iter().filter(|&it| self.has_node(it)).partition(|&it| self.has_backup(it));
-        let tables = BTreeSet::from_iter(replicated.iter().map(|node| node.get_table()));
+        // Until a group is on its backup, its clean word holds a marker that a recovery needs.
+        let is_copied = |table: &NodeId| {
+            self.is_writable(*table) || self.fabric.has_bug(SeededBug("watch-uncopied-group"))
+        };
+        let tables =
+            BTreeSet::from_iter(replicated.iter().map(|it| it.get_table()).filter(is_copied));
         let obtain_token = async |table| Some((table, self.obtain_token(table).await?));
         let tokens = join_all(tables.into_iter().map(obtain_token)).await;
         let tokens = BTreeMap::from_iter(tokens.into_iter().flatten());

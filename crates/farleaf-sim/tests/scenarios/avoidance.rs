@@ -183,7 +183,7 @@ fn an_evicted_member_never_answers_a_worker_that_avoids_its_partner() {
     assert_eq!(seed.map(|seed| count_all(seed, None)), Some([0; 3]));
 }
 
-fn read_configuration(cluster: &mut Cluster) -> Rc<Configuration> {
+pub fn read_configuration(cluster: &mut Cluster) -> Rc<Configuration> {
     let addresses = cluster.engine_options.memory_servers.clone();
     cluster.run_task(async move |fabric| {
         let lease = observe(&fabric, &addresses).await.unwrap();
@@ -364,4 +364,16 @@ fn an_avoided_member_takes_new_nodes_once_the_others_are_full() {
     let status = cluster.get_status().unwrap();
     assert_eq!(status.slow_servers, [SLOW.get_address()]);
     assert!(status.used_bytes > status.capacity_bytes / 10 * 9, "{status:?}");
+}
+
+#[test]
+fn a_new_snapshot_suspends_no_prompt_member_while_it_waits_for_a_delayed_one() {
+    let (mut cluster, reader) = start_reader(1, None);
+    let has_snapshot = |cluster: &Cluster, server| {
+        cluster.network.get_memory(server).unwrap().measure_snapshots().0 > 0
+    };
+    let tag = cluster.submit(reader, farleaf_tree::Request::CreateSnapshot);
+    cluster.wait_until(|cluster| has_snapshot(cluster, ServerId(0)));
+    assert!(has_snapshot(&cluster, SLOW));
+    cluster.wait_for_completion(tag).result.unwrap();
 }

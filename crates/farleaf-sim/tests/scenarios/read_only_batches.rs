@@ -1,15 +1,18 @@
 //! Batches that only read: they store nothing, and show one moment whatever the writers do.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_fabric::control::{MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS};
 use farleaf_membership::force_drain_server;
+use farleaf_pool::layout::{GROUP_NODES, NodeId};
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use farleaf_sim::{Cluster, HostId, RequiredEvent, ServerId};
 use farleaf_tree::{BatchOutcome, Bytes, MAX_VALUE_BYTES, Request, Response, WriteBatch};
 
+use crate::avoidance::read_configuration;
 use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
 
 const ENTRY_COUNT: u64 = 20_000;
@@ -183,4 +186,48 @@ fn the_batches_of_one_worker_take_at_most_one_snapshot_that_is_reserved_for_dump
     assert_eq!(count_snapshots(None), MAX_LOW_PRIORITY_SNAPSHOTS + 1);
     let count = count_snapshots(Some(SeededBug("take-many-reserved-snapshots")));
     assert!((MAX_LOW_PRIORITY_SNAPSHOTS + 2..=MAX_SNAPSHOTS).contains(&count), "count={count}");
+}
+
+/// Reads all entries during a re-replication. Returns how many groups then await their copy, and how many of those
+/// have a changed clean word, in which a copier saves the marker that a recovery needs.
+fn count_uncopied_groups(seeded_bug: Option<SeededBug>) -> [usize; 2] {
+    let mut options = create_options(Some(8), 270);
+    (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    (0..2000).step_by(50).for_each(|it| load_entries(&mut cluster, worker, it..it + 50));
+    cluster.run_for(Duration::from_secs(1));
+    let (lease, earlier) = (cluster.get_lease(worker), read_configuration(&mut cluster));
+    cluster.network.kill_server(ServerId(0));
+    cluster.wait_until(|it| {
+        it.network.get_event_count("eviction_chosen") > 0
+            && it.get_lease(worker).is_some_and(|new| Some(new) != lease)
+    });
+    let configuration = read_configuration(&mut cluster);
+    read_entries(&mut cluster, worker, 2000);
+    let (geometry, mut counts) = (configuration.geometry, [0; 2]);
+    for (index, (old, new)) in earlier.shards.iter().zip(&configuration.shards).enumerate() {
+        if !new.has_backup() || (old.primary.member != 0 && old.backup.member != 0) {
+            continue;
+        }
+        let server =
+            ServerId::from_address(&configuration.members[usize::from(new.backup.member)].address);
+        let memory = cluster.network.get_memory(server.unwrap()).unwrap();
+        let read_word = |address| memory.get_words(address, 8).unwrap()[0].load(Relaxed);
+        for offset in (0..geometry.get_shard_nodes()).step_by(GROUP_NODES as usize) {
+            let (extent, table) =
+                (new.backup.extent, NodeId(geometry.get_first_node(index).0 + offset));
+            if read_word(geometry.locate_copy_word(extent, table)) == 0 {
+                counts[0] += 1;
+                counts[1] += usize::from(read_word(geometry.locate_clean_word(extent, table)) != 0);
+            }
+        }
+    }
+    counts
+}
+
+#[test]
+fn a_batch_of_reads_stores_no_token_in_a_group_that_awaits_its_copy() {
+    assert!(matches!(count_uncopied_groups(None), [(1..), 0]));
+    assert!(count_uncopied_groups(Some(SeededBug("watch-uncopied-group")))[1] > 0);
 }
