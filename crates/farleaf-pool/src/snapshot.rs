@@ -155,7 +155,13 @@ impl Session {
                 call_members(link, create_confirmation).await?;
             }
         } else {
-            call_members(links, create_start).await?;
+            // The prompt members would otherwise suspend their writes until an avoided one has answered.
+            let (avoided, prompt): (Vec<_>, Vec<_>) =
+                (0..links.len()).partition(|&member| self.avoidance.is_member_avoided(member));
+            for members in [avoided, prompt] {
+                let stage = Vec::from_iter(members.iter().map(|&member| links[member].clone()));
+                call_members(&stage, |index| create_start(members[index])).await?;
+            }
             call_members(links, create_confirmation).await?;
         }
         // These links prove that the others have reached the same processes.

@@ -29,7 +29,8 @@ struct Snapshot {
     priority: SnapshotPriority,
     /// `None` once it has run out of memory.
     contents: Option<PreservedRanges>,
-    is_confirmed: bool,
+    /// Until when the writes wait for its confirmation. Its creator may have failed, so that ends long before it expires.
+    awaited_until: Timestamp,
     expires_at: Timestamp,
 }
 
@@ -87,7 +88,7 @@ impl Snapshots {
         let mut list = self.list.write().expect(NO_PANIC);
         let result = update(&mut list);
         self.are_present.store(!list.is_empty(), Relaxed);
-        if list.iter().all(|snapshot| snapshot.is_confirmed) {
+        if list.iter().all(|snapshot| snapshot.awaited_until <= now) {
             self.resumed_at.fetch_min(now.0, Relaxed);
         }
         result
@@ -124,7 +125,7 @@ impl Snapshots {
                 id,
                 priority,
                 contents,
-                is_confirmed: false,
+                awaited_until: now + MAX_SUSPENSION,
                 expires_at: now + SNAPSHOT_TIMEOUT,
             });
             Ok(())
@@ -134,7 +135,7 @@ impl Snapshots {
     pub(crate) fn confirm_snapshot(&self, id: SnapshotId, now: Timestamp) -> Result<(), Refusal> {
         self.update_list(now, |list| {
             let snapshot = find_snapshot(list, id)?;
-            snapshot.is_confirmed = true;
+            snapshot.awaited_until = Timestamp(0);
             let is_current = snapshot.get_contents().is_some_and(|it| !it.has_changed());
             is_current.then_some(()).ok_or(Refusal::SnapshotOutdated)
         })

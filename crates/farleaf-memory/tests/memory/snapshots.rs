@@ -157,6 +157,23 @@ fn only_writes_are_suspended_and_for_at_most_half_of_the_time() {
 }
 
 #[test]
+fn a_snapshot_whose_creator_has_failed_prolongs_no_later_suspension() {
+    let (memory, mut client) = create_filled_memory();
+    let write = encode_verbs(&[Verb::Write { address: locate_data(0), data: &[2; 8] }]);
+    let calls = [
+        (create_start(FIRST), 1000),
+        (create_start(SECOND), 2000),
+        (Call::ConfirmSnapshot { snapshot: SECOND }, 2001),
+    ];
+    let are_suspended = calls.map(|(call, time_ms)| {
+        let now = Timestamp(0) + Duration::from_millis(time_ms);
+        client.handle_frame(&encode_call(&call), now).unwrap();
+        Request::parse_exact(&memory, &write).unwrap().is_suspended(&memory, now)
+    });
+    assert_eq!(are_suspended, [true, true, false]);
+}
+
+#[test]
 fn the_largest_snapshot_ends_at_the_limit_on_memory_and_the_write_goes_on() {
     let (memory, mut client) = create_filled_memory();
     create_snapshot(&mut client, FIRST);
