@@ -6,7 +6,7 @@ mod backoff;
 use std::cell::RefCell;
 use std::time::Duration;
 
-use farleaf_fabric::control::Call;
+use farleaf_fabric::control::{Call, ServerInfo};
 use farleaf_fabric::wire::SAVE_REQUEST_WORD;
 use farleaf_fabric::{Epoch, Incarnation, Link, SeededBug};
 use farleaf_layout::NODE_BYTES;
@@ -60,7 +60,7 @@ pub(super) async fn prepare_readmission(
     address: &str,
     location: &str,
 ) -> Result<Change, AdminError> {
-    match prepare_admission_at(lease, address, location, false).await {
+    match prepare_admission_at(lease, address, location, false, false).await {
         Err(AdminError::Invalid(ChangeError::NewerServer { address })) => {
             tracing::error!(address, "an evicted server has newer data: stopping the pool");
             Ok(Change::Stop { address })
@@ -97,7 +97,15 @@ pub(super) async fn prepare_admission(
     address: &str,
     adds_shards: bool,
 ) -> Result<Change, AdminError> {
-    prepare_admission_at(lease, address, address, adds_shards).await
+    prepare_admission_at(lease, address, address, adds_shards, false).await
+}
+
+/// As [`prepare_admission`], and replaces the recorded zone of the evicted `address` with the one that its server reports.
+pub(super) async fn prepare_zone_change(
+    lease: &Lease,
+    address: &str,
+) -> Result<Change, AdminError> {
+    prepare_admission_at(lease, address, address, false, true).await
 }
 
 /// As [`prepare_admission`], for a server that runs at `location`. The configuration gets `address`.
@@ -106,6 +114,7 @@ async fn prepare_admission_at(
     address: &str,
     location: &str,
     adds_shards: bool,
+    records_reported_zone: bool,
 ) -> Result<Change, AdminError> {
     let (fabric, configuration) = (&lease.fabric, &lease.configuration);
     let mut contact = Contact::connect(fabric, location).await?;
@@ -113,6 +122,10 @@ async fn prepare_admission_at(
     if limit_request(fabric, location, list_leases(&contact.link)).await?.max_level < level {
         return Err(ChangeError::OutdatedServer { address: address.to_owned(), level }.into());
     }
+    let zone = match records_reported_zone {
+        true => Ok(contact.info.zone),
+        false => lease.to_partial().choose_candidate_zone(address, &contact.info).await,
+    };
     if contact.info.epoch > Epoch(0)
         && configuration.find_member(contact.info.incarnation).is_none()
     {
@@ -126,7 +139,10 @@ async fn prepare_admission_at(
             };
             configuration.apply(&change)?;
             return Ok(change);
-        } else if check_catch_up(lease, &contact).await? {
+        }
+        // Only a server with a needed replica returns in spite of its zone.
+        zone.clone()?;
+        if !records_reported_zone && check_catch_up(lease, &contact).await? {
             forget_removed_members(lease, &contact).await?;
             let servers = vec![(address.to_owned(), contact.info.incarnation)];
             let change = Change::CatchUp { servers, adds_shards };
@@ -141,7 +157,8 @@ async fn prepare_admission_at(
         limit_request(fabric, location, reset).await?;
         contact = Contact::connect(fabric, location).await?;
     }
-    let change = Change::Admit { address: address.to_owned(), info: contact.info, adds_shards };
+    let info = ServerInfo { zone: zone?, ..contact.info };
+    let change = Change::Admit { address: address.to_owned(), info, adds_shards };
     configuration.apply(&change)?;
     if contact.info.epoch > Epoch(0) {
         return Err(JoinError::Reconfiguring.into());
@@ -184,12 +201,11 @@ async fn find_needed_member<'a>(
 async fn check_catch_up(lease: &Lease, contact: &Contact) -> Result<bool, JoinError> {
     let (configuration, info) = (&lease.configuration, contact.info);
     let Some(stale) = configuration.find_stale_member(info.incarnation) else { return Ok(false) };
-    let Member { extent_count, zone, start_slot, .. } = stale.member;
+    let Member { extent_count, start_slot, .. } = stale.member;
     // The missing backups would need the extents.
     Ok(configuration.has_all_backups()
         && info.epoch < stale.epoch
         && Member::count_extents(&info, configuration.geometry) == extent_count
-        && (zone.is_none() || info.zone.or(zone) == zone)
         && (contact.starts.check_recorded(&lease.to_partial(), start_slot).await?
             || lease.fabric.has_bug(SeededBug("catch-up-from-old-image"))))
 }

@@ -39,7 +39,7 @@ pub(super) enum Change {
     Evict { member_mask: u128 },
     /// Reverses the eviction that began this epoch. Its ballot proves that the epoch has no session.
     Reinstate,
-    /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
+    /// Adds an empty server, in the zone that its proposer has put into `info`. With `adds_shards`, its capacity becomes new shards.
     Admit { address: String, info: ServerInfo, adds_shards: bool },
     /// Adds a former member without a reset, since it has replicas of shards without a backup. With
     /// `has_complete_replicas`, its proposer has seen each of those complete.

@@ -259,7 +259,7 @@ pub(super) struct EvictedServer {
     pub(super) is_discarded: bool,
     /// Whether the pool has grown without it, so that its return continues the growth.
     pub(super) adds_shards: bool,
-    /// The zone of a server at this address that reports none.
+    /// The zone in which this server, or an empty one at its address, is admitted.
     pub(super) zone: Option<Zone>,
 }
 

@@ -161,6 +161,17 @@ pub enum ChangeError {
     #[error("memory server {address} has no zone, and others have one: restart it with --zone")]
     MissingZone { address: String },
     #[error(
+        "memory server {address} runs with --zone {reported_zone}, which other servers have, and the pool has \
+         it in zone {recorded_zone}: restart it with --zone {recorded_zone}, or if it has moved, run `farleaf \
+         apply-zones`"
+    )]
+    ZoneConflict { address: String, reported_zone: Zone, recorded_zone: Zone },
+    #[error(
+        "member {address} also runs with --zone {reported_zone}, and the pool has it in another zone: correct \
+         that option, or run `farleaf apply-zones` first"
+    )]
+    UnappliedZone { address: String, reported_zone: Zone },
+    #[error(
         "zone {zone} would have {zone_member_count} of the {member_count} memory servers, so the others \
          would be no majority without it: use at least 3 zones, each with fewer than half of the servers"
     )]
@@ -239,7 +250,7 @@ pub enum ChangeError {
     UnacceptedLoss { address: String },
     #[error(
         "the surviving memory servers have no room for the lost shards: restart the others, or start \
-         empty servers and add their addresses to --memory"
+         empty servers and add their addresses to --memory; in a pool with zones, each needs the --zone of a member"
     )]
     NoRoomForLostShards,
 }

@@ -307,7 +307,7 @@ async fn read_status(
         can_upgrade: has_next_level && upgrade_obstacle.is_none() && lost_members.is_empty(),
         upgrade_obstacle,
         memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
-        zones: redundancy.describe_zones(),
+        zones: redundancy.describe_zones(&reported_zones),
         single_zone_shards: configuration.count_single_zone_shards() as u64,
         evicted_servers: configuration.list_evicted_addresses().cloned().collect(),
         slow_servers: Vec::from_iter(

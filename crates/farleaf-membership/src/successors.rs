@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use farleaf_fabric::Epoch;
+use farleaf_fabric::{Epoch, Zone};
 use futures::future::join_all;
 
 use super::admission::claim_candidate;
@@ -46,20 +46,55 @@ impl PartialLease {
                 return Err(ChangeError::NoRoomForLostShards);
             }
             let Err(error) = configuration.apply(&change) else { return Ok(change) };
-            let is_vacant =
-                |&&member: &&usize| successors.iter().all(|it| member != usize::from(it.member));
-            let (&member, address) =
-                missing.iter().find(is_vacant).zip(spare_addresses.next()).ok_or(error)?;
-            let spare = self.claim_successor(member, address).await;
-            let spare = spare.filter(|it| incarnations.insert(it.incarnation));
-            successors.extend(spare.map(|it| Successor { address: Some(address.clone()), ..it }));
+            let address = spare_addresses.next().filter(|_| successors.len() < missing.len());
+            let spare = self.claim_spare(address.ok_or(error)?, &successors).await;
+            successors.extend(spare.filter(|it| incarnations.insert(it.incarnation)));
         }
     }
 
-    /// Claims the server at `address` for the missing `member`, if it is empty and fits the pool.
-    async fn claim_successor(&self, member: usize, address: &str) -> Option<Successor> {
+    /// Claims the server at `location` for the missing `member`.
+    async fn claim_successor(&self, member: usize, location: &str) -> Option<Successor> {
+        let contact = Contact::connect(&self.fabric, location).await.ok()?;
+        self.choose_successor_zone(&self.configuration.members[member].address, &contact).await?;
+        self.claim_empty_server(member, &contact).await
+    }
+
+    /// Claims the server at `address`, which is not that of a member, if a [`Successor`] can name its zone.
+    async fn claim_spare(&self, address: &str, successors: &[Successor]) -> Option<Successor> {
+        let configuration = &self.configuration;
+        let contact = Contact::connect(&self.fabric, address).await.ok()?;
+        let zone = self.choose_successor_zone(address, &contact).await?;
+        let has_recorded_zone =
+            configuration.find_evicted(address).is_some_and(|it| it.zone.is_some());
+        let is_vacant =
+            |&member: &usize| successors.iter().all(|it| member != usize::from(it.member));
+        let vacancies = self.list_missing().into_iter().filter(is_vacant);
+        let has_zone = |&member: &usize| {
+            !configuration.has_zones()
+                || has_recorded_zone
+                || configuration.members[member].zone == zone
+        };
+        let Some(member) = vacancies.chain(0..configuration.members.len()).find(has_zone) else {
+            tracing::warn!(address, "an empty server is not used, since no member has its --zone");
+            return None;
+        };
+        let successor = self.claim_empty_server(member, &contact).await?;
+        Some(Successor { address: Some(address.to_owned()), ..successor })
+    }
+
+    /// Returns the zone of the server of `contact` if it gets `address`, or `None` if it must stay out.
+    async fn choose_successor_zone(
+        &self,
+        address: &str,
+        contact: &Contact,
+    ) -> Option<Option<Zone>> {
+        let zone = self.choose_candidate_zone(address, &contact.info).await;
+        zone.inspect_err(|error| tracing::warn!(%error, "an empty server is not used")).ok()
+    }
+
+    /// Claims the server of `contact` for `member`, if it is empty and fits the pool.
+    async fn claim_empty_server(&self, member: usize, contact: &Contact) -> Option<Successor> {
         let Self { fabric, configuration, .. } = self;
-        let contact = Contact::connect(fabric, address).await.ok()?;
         let extent_count = Member::count_extents(&contact.info, configuration.geometry);
         let claim = claim_candidate(&contact.link, configuration.pool_id);
         let is_usable = contact.info.epoch == Epoch(0)

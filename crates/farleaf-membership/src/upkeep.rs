@@ -18,7 +18,7 @@ use super::change::{Change, Room};
 use super::configuration::{Configuration, EvictedServer, Transfer};
 use super::contact::{count_live_leases, sleep_randomly};
 use super::drain::{Drain, has_announced_stop};
-use super::error::{AdminError, JoinError, SessionEnd};
+use super::error::{AdminError, ChangeError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
@@ -311,7 +311,7 @@ impl Upkeep {
         if !is_urgent {
             fabric.sleep(READMISSION_DELAY).await;
         }
-        let catch_ups = CatchUps::default();
+        let (catch_ups, mut has_warned) = (CatchUps::default(), false);
         let probe = async |(index, evicted): (usize, &EvictedServer)| {
             let address = &joiner.locate_evicted(&self.lease, evicted).await;
             if self.check_candidate(joiner, index, address).await? {
@@ -328,8 +328,15 @@ impl Upkeep {
             for result in
                 join_all(configuration.evicted_servers.iter().enumerate().map(probe)).await
             {
-                if let Err(error) = result {
-                    tracing::debug!(%error, "an evicted server was not admitted");
+                match result {
+                    // Only the operator can remove this cause.
+                    Err(AdminError::Invalid(error @ ChangeError::ZoneConflict { .. }))
+                        if !std::mem::replace(&mut has_warned, true) =>
+                    {
+                        tracing::warn!(%error, "an evicted server is not admitted");
+                    }
+                    Err(error) => tracing::debug!(%error, "an evicted server was not admitted"),
+                    Ok(()) => {}
                 }
             }
         }

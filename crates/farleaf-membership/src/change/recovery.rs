@@ -17,6 +17,8 @@ pub(crate) const MAX_SUCCESSORS: usize = 32;
 /// An empty server that replaces a missing member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Successor {
+    /// The member whose zone it has, unless its address is an evicted one. If that member is missing, and has no
+    /// earlier successor, it is the replaced one.
     pub(crate) member: u8,
     /// It is `None` at the address of that member.
     pub(crate) address: Option<String>,
@@ -77,9 +79,15 @@ impl Configuration {
         if self.newer_server.take().is_some() {
             self.evicted_servers.iter_mut().for_each(|evicted| evicted.is_discarded = true);
         }
+        let mut vacancies: BTreeSet<_> = (0..member_count).filter(|&it| is_missing(it)).collect();
         for Successor { member, address, incarnation, extent_count } in successors.iter().cloned() {
-            let old = self.members[usize::from(member)].clone();
+            let replaced = vacancies.take(&member.into()).or_else(|| vacancies.pop_first());
+            let old = self.members[replaced.expect("each successor has a missing member")].clone();
             let address = address.unwrap_or(old.address);
+            let evicted_zone = self.find_evicted(&address).and_then(|it| it.zone);
+            let zone = evicted_zone
+                .filter(|_| self.has_zones())
+                .or(self.members[usize::from(member)].zone);
             self.evicted_servers.retain(|evicted| evicted.address != address);
             let clean_extent_start = 0;
             self.members.push(Member {
@@ -87,6 +95,7 @@ impl Configuration {
                 incarnation,
                 extent_count,
                 clean_extent_start,
+                zone,
                 ..old
             });
         }

@@ -1,5 +1,7 @@
 //! The zones of new members, and the change of the zones of a running pool.
 
+use std::collections::BTreeSet;
+
 use farleaf_fabric::Zone;
 use serde::{Deserialize, Serialize};
 
@@ -43,13 +45,13 @@ impl Configuration {
         })
     }
 
-    /// Returns the zone of a server that is admitted at `address` and reports `reported_zone`.
+    /// Returns the zone of a server that is admitted at `address` with `proposed_zone`.
     pub(super) fn choose_zone(
         &self,
         address: &str,
-        reported_zone: Option<Zone>,
+        proposed_zone: Option<Zone>,
     ) -> Result<Option<Zone>, ChangeError> {
-        match reported_zone.or(self.find_evicted(address).and_then(|evicted| evicted.zone)) {
+        match proposed_zone.or(self.find_evicted(address).and_then(|evicted| evicted.zone)) {
             _ if !self.has_zones() => Ok(None),
             None => Err(ChangeError::MissingZone { address: address.to_owned() }),
             zone => Ok(zone),
@@ -63,14 +65,31 @@ impl Configuration {
         }
         self.finish_transfers();
         self.transfers.clear();
+        let old_zones = self.list_member_zones();
         for (member, &index) in self.members.iter_mut().zip(&assignment.indexes) {
             member.zone = assignment.zones[usize::from(index)];
         }
+        self.rename_evicted_zones(&old_zones);
         self.validate_zones()?;
         if !Load::new(self).has_room_in_distinct_domains() {
             return Err(ChangeError::UnevenZones);
         }
         (self.is_separating_zones, self.is_rebalancing) = (self.has_zones(), true);
         Ok(())
+    }
+
+    /// Gives each evicted server the new name of its zone, or no zone if that has been split into new ones.
+    /// `old_zones` has the previous zone of each member.
+    fn rename_evicted_zones(&mut self, old_zones: &[Option<Zone>]) {
+        let (new_zones, has_zones) = (self.list_member_zones(), self.has_zones());
+        for evicted in &mut self.evicted_servers {
+            let pairs = old_zones.iter().zip(&new_zones).filter(|it| *it.0 == evicted.zone);
+            let names: BTreeSet<_> = pairs.map(|it| *it.1).collect();
+            evicted.zone = match names.first() {
+                Some(&name) if names.len() == 1 => name,
+                Some(_) if !names.contains(&evicted.zone) => None,
+                _ => evicted.zone.filter(|_| has_zones),
+            };
+        }
     }
 }

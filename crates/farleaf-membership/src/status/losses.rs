@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use farleaf_fabric::Zone;
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Progress};
@@ -30,7 +31,7 @@ pub struct ZoneStatus {
     pub memory_servers: u64,
     /// The addresses of its evicted servers.
     pub evicted_servers: Vec<String>,
-    /// What the loss of all of its members would cause now.
+    /// What the loss of all of its members, and of those that run with its name, would cause now.
     pub if_lost: LossEffect,
 }
 
@@ -59,17 +60,19 @@ impl Redundancy<'_> {
         }
     }
 
-    pub(super) fn describe_zones(&self) -> Vec<ZoneStatus> {
+    /// `reported_zones` has the zone with which each member runs. Its loss may take that member too.
+    pub(super) fn describe_zones(&self, reported_zones: &[Option<Zone>]) -> Vec<ZoneStatus> {
         let Configuration { members, evicted_servers, .. } = self.configuration;
         let zones =
             members.iter().map(|it| it.zone).chain(evicted_servers.iter().map(|it| it.zone));
         let describe_zone = |zone| {
-            let indexes: Vec<_> =
-                (0..members.len()).filter(|&it| members[it].zone == Some(zone)).collect();
+            let is_affected =
+                |&it: &usize| [members[it].zone, reported_zones[it]].contains(&Some(zone));
+            let indexes: Vec<_> = (0..members.len()).filter(is_affected).collect();
             let evicted = evicted_servers.iter().filter(|it| it.zone == Some(zone));
             ZoneStatus {
                 name: String::from(zone),
-                memory_servers: indexes.len() as u64,
+                memory_servers: members.iter().filter(|it| it.zone == Some(zone)).count() as u64,
                 evicted_servers: evicted.map(|it| it.address.clone()).collect(),
                 if_lost: self.predict_loss(&indexes),
             }

@@ -312,3 +312,109 @@ fn a_drain_that_would_give_a_zone_half_of_the_members_needs_force() {
     assert_eq!(run_drain(ServerId(1)), Err(ChangeError::NoReserve { address }.into()));
     assert_eq!(list_effects(&mut pool), [Tolerated; 3]);
 }
+
+/// Stops `server` until it is evicted, and starts it in zone `server.0 % zone_count`, with its data or empty.
+fn restart_after_eviction(pool: &mut Pool, server: ServerId, zone_count: usize, has_data: bool) {
+    let member_count = pool.get_status().memory_servers.len();
+    let image = pool.network.stop_server(server);
+    pool.wait_until_stable(member_count - 1);
+    pool.network.options.zone_count = zone_count;
+    pool.network.resume_server(server, image.as_ref().filter(|_| has_data));
+}
+
+fn get_recorded_zone(pool: &mut Pool, server: ServerId) -> Option<String> {
+    let mut members = pool.get_status().memory_servers.into_iter();
+    members.find(|it| it.address == server.get_address()).and_then(|it| it.zone)
+}
+
+fn run_add(pool: &mut Pool, server: ServerId) -> Result<(), AdminError> {
+    let addresses = pool.get_addresses();
+    pool.network
+        .run_task(async move |fabric| add_server(&fabric, &addresses, &server.get_address()).await)
+}
+
+#[test]
+fn a_server_that_returns_with_a_new_zone_name_keeps_its_zone() {
+    for has_data in [true, false] {
+        let mut pool = create_pool(6, 2, None);
+        restart_after_eviction(&mut pool, ServerId(3), 4, has_data);
+        pool.wait_until_stable(6);
+        assert_eq!(get_recorded_zone(&mut pool, ServerId(3)).unwrap(), "zone-1");
+        assert_eq!(list_effects(&mut pool), [Tolerated; 3]);
+
+        // A new server with that name would become the partner of one in its own rack.
+        let new_server = [(); 2].map(|()| pool.network.add_server())[1];
+        let result = run_add(&mut pool, new_server);
+        assert!(
+            matches!(result, Err(AdminError::Invalid(ChangeError::UnappliedZone { .. }))),
+            "{result:?}"
+        );
+
+        kill_zone(&mut pool, 0);
+        pool.wait_until_stable(4);
+        pool.check_writes();
+    }
+}
+
+#[test]
+fn a_server_that_returns_with_the_name_of_another_zone_stays_out_until_the_zones_are_applied() {
+    for has_data in [true, false] {
+        let mut pool = create_pool(9, 2, None);
+        restart_after_eviction(&mut pool, ServerId(3), 2, has_data);
+        pool.network.run_for(SETTLE_TIME);
+        assert_eq!(get_recorded_zone(&mut pool, ServerId(3)), None);
+        let result = run_add(&mut pool, ServerId(3));
+        assert!(
+            matches!(result, Err(AdminError::Invalid(ChangeError::ZoneConflict { .. }))),
+            "{result:?}"
+        );
+
+        run_apply_zones(&mut pool).unwrap();
+        assert_eq!(get_recorded_zone(&mut pool, ServerId(3)).unwrap(), "zone-2");
+        [1, 3, 4, 7].into_iter().for_each(|index| pool.network.kill_server(ServerId(index)));
+        pool.wait_for_members(5);
+        assert_eq!(pool.get_status().lost_shards, 0);
+    }
+}
+
+#[test]
+fn the_status_counts_a_member_in_the_zone_that_it_reports() {
+    let mut pool = create_pool(9, 0, None);
+    restart_in_zones(&mut pool, &[ServerId(3)], 2);
+    assert_eq!(list_effects(&mut pool), [Tolerated, DataLost, Tolerated]);
+}
+
+#[test]
+fn an_evicted_server_follows_the_new_name_of_its_zone() {
+    let mut pool = create_pool(6, 2, None);
+    let image = pool.network.stop_server(ServerId(0));
+    pool.wait_until_stable(5);
+    restart_in_zones(&mut pool, &[ServerId(3)], 4);
+    run_apply_zones(&mut pool).unwrap();
+    pool.network.resume_server(ServerId(0), image.as_ref());
+    pool.wait_until_stable(6);
+    assert_eq!(get_recorded_zone(&mut pool, ServerId(0)).unwrap(), "zone-4");
+}
+
+#[test]
+fn a_recovery_gives_a_spare_the_zone_that_it_reports() {
+    // Server 0 is at an evicted address, and server 9 is in a zone that no member has.
+    for (spare, zone_count) in [(0, 3), (7, 3), (8, 3), (9, 6)] {
+        let mut pool = create_pool(6, 1, None);
+        kill_zone(&mut pool, 0);
+        pool.wait_until_stable(4);
+        [1, 2].into_iter().for_each(|index| pool.network.kill_server(ServerId(index)));
+        pool.network.options.zone_count = zone_count;
+        (6..=spare).for_each(|_| _ = pool.network.add_server());
+        pool.network.restart_server(ServerId(spare));
+        pool.servers.push(ServerId(spare));
+        let result = pool.run_recovery(true);
+        if spare == 9 {
+            assert_eq!(result, Err(ChangeError::NoRoomForLostShards.into()));
+        } else {
+            assert_eq!(result, Ok(()));
+            let expected = format!("zone-{}", spare % ZONE_COUNT + 1);
+            assert_eq!(get_recorded_zone(&mut pool, ServerId(spare)), Some(expected));
+        }
+    }
+}
