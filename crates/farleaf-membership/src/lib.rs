@@ -72,7 +72,7 @@ pub use metadata::ZERO_WORD;
 pub use pool_identity::PoolIdentity;
 pub use recovery::{Damage, Recovery, RecoveryError, Survivors};
 pub use risk::RecoveryRisk;
-pub use slots::RELEASE_DELAY;
+pub use slots::{RELEASE_DELAY, SlotUsage};
 pub use status::{
     LOAD_REPORT_BYTES, LossEffect, MemberState, MemberStatus, Status, WorkerLoad, ZoneStatus,
     estimate_status, get_status, measure_status,

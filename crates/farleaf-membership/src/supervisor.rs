@@ -44,6 +44,11 @@ impl Supervisor {
         select(pin!(self.upkeep.run(&self.joiner)), pin!(log_upkeep)).await.factor_first().0
     }
 
+    /// Copies the groups that local tasks wait for, in place of [`Supervisor::run`]. It returns if a link fails.
+    pub async fn run_urgent_copies(&self) {
+        _ = self.upkeep.transfers.run_urgent_copies().await;
+    }
+
     /// Returns the unacknowledged commits of this session.
     #[inline]
     pub fn get_commit_log(&self) -> &CommitLog {

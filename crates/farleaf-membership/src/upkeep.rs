@@ -16,7 +16,7 @@ use super::admission::{CatchUps, check_usable_link, prepare_readmission};
 use super::avoidance::Avoidance;
 use super::change::{Change, Room};
 use super::configuration::{Configuration, EvictedServer, Transfer};
-use super::contact::{count_live_leases, sleep_randomly};
+use super::contact::sleep_randomly;
 use super::drain::{Drain, has_announced_stop};
 use super::error::{AdminError, ChangeError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
@@ -198,22 +198,6 @@ impl Upkeep {
 
     async fn run_ballot(&self) -> Result<Option<Rc<Configuration>>, JoinError> {
         let Some(change) = self.proposal.borrow().clone() else { return Ok(None) };
-        // Each epoch takes a slot per live lease, until the previous ones are released. A round of moves takes
-        // two epochs, and an eviction must always find room. The oldest member has the most leases.
-        let table = self.transfers.lease_tables.get_table(0).await?;
-        let (live_count, epoch_count) =
-            (count_live_leases(&table), if self.has_moves { 2 } else { 4 });
-        let configuration = &self.lease.configuration;
-        // Leases of this epoch may keep ending, and claims in a shard without a backup are settled only
-        // after an admission. Waiting for either would never end.
-        if table.leases.iter().any(|lease| lease.epoch < configuration.epoch)
-            && configuration.has_all_backups()
-            && table.leases.len() + epoch_count * live_count
-                > self.lease.scratch_slot_count as usize
-        {
-            self.lease.fabric.count_event("change_awaits_slots");
-            return Ok(None);
-        }
         self.lease.to_partial().decide_next(Some(&change)).await
     }
 

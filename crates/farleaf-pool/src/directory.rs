@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseInfo};
 use farleaf_fabric::{Epoch, LeaseId, Notify};
-use farleaf_membership::{Lease, get_worker_tag, sleep_randomly};
+use farleaf_membership::{Lease, SlotUsage, get_worker_tag, sleep_randomly};
 use futures::future::{join, join_all};
 use rustc_hash::FxHashMap;
 
@@ -97,6 +97,37 @@ impl Directory {
     /// Returns the number of leases that hold a slot, this one included.
     pub fn get_lease_count(&self) -> usize {
         self.get_table(self.get_own_home()).len().max(1)
+    }
+
+    /// Returns the highest usage of the slots of a member.
+    pub(crate) fn get_slot_usage(&self) -> SlotUsage {
+        let lease_counts = self.tables.iter().map(|table| table.leases.borrow().len());
+        self.lease.get_slot_usage(lease_counts.max().unwrap_or(0))
+    }
+
+    /// Returns whether the ended lease `id` is released as soon as it is settled.
+    pub(crate) fn skips_release_delay(&self, id: LeaseId) -> bool {
+        self.get_epoch(id)
+            .is_some_and(|it| self.lease.skips_release_delay(it, self.get_slot_usage()))
+    }
+
+    /// Returns whether a member still lists `id`. If its table has changed, this waits for the next periodic listing.
+    pub(crate) async fn check_listed(&self, id: LeaseId) -> bool {
+        for member in [self.get_own_home()].into_iter().chain(0..self.tables.len()) {
+            let (version, count) = (
+                self.lease.links[member].get_lease_table_version(),
+                self.get_listing_count(member),
+            );
+            let is_current = || {
+                self.tables[member].version.get() == Some(version)
+                    || self.get_listing_count(member) > count
+            };
+            self.updated.wait_until(|| self.get_slot(member, id).is_none() || is_current()).await;
+            if self.get_slot(member, id).is_some() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns the number of leases that have not ended, this one included.

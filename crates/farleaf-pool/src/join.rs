@@ -16,11 +16,12 @@ pub async fn join_pool(joiner: &Joiner) -> Rc<Lease> {
 
 /// Rolls back and releases `ended`, under the provisional `lease`. It stays pending if a link fails.
 async fn reclaim_slots(lease: &Rc<Lease>, ended: LeaseId) {
-    // The caller sends the heartbeats, so this supervisor never runs.
+    // The caller sends the heartbeats, so this supervisor only copies the groups that a rollback waits for.
     let joiner = Rc::new(Joiner::new(lease.fabric.clone(), Vec::new()));
     let mut tasks = TaskSet::new(lease.fabric.clone());
-    let session =
-        Session::start(lease.clone(), Supervisor::new(joiner, lease.clone()), tasks.get_spawner());
+    let supervisor = Supervisor::new(joiner, lease.clone());
+    let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
+    tasks.get_spawner().spawn(async move { supervisor.run_urgent_copies().await });
     let mut release = pin!(session.release_unsettled_lease(ended));
     poll_fn(|context| {
         tasks.poll_tasks(context);

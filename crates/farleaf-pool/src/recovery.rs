@@ -3,7 +3,7 @@
 //! 1. Revoke the lease on every member.
 //! 2. Roll back and unlock each node in its lock lists.
 //! 3. Finish its splits and merges, and free the nodes that it claimed and never linked.
-//! 4. Release its scratch slots, once its mailbox peers have had time to read them.
+//! 4. Release its scratch slots, at a time that depends on the [`SlotUsage`].
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::{LeaseId, ReplyData, Ticket, Timestamp};
-use farleaf_membership::{RELEASE_DELAY, get_worker_tag};
+use farleaf_membership::{RELEASE_DELAY, SlotUsage, get_worker_tag};
 use futures::future::{LocalBoxFuture, join, join_all};
 use futures::{StreamExt, stream};
 
@@ -54,7 +54,8 @@ pub trait Repairer {
 
 struct EndedLease {
     detected_at: Timestamp,
-    age_at_detection: Duration,
+    release_at: Timestamp,
+    turn: usize,
     is_started: bool,
 }
 
@@ -80,26 +81,20 @@ impl Session {
         // Without a listing of the live leases, every worker would take the first turn.
         let home = self.directory.get_own_home();
         self.directory.updated.wait_until(|| self.directory.get_listing_count(home) > 0).await;
+        let mut listing_count = 0;
         loop {
-            let ended = self.directory.list_ended();
-            known.retain(|id, _| ended.contains_key(id));
-            let own_id = self.lease.id;
-            let mut live: Vec<LeaseId> = self.directory.get_table(home).keys().copied().collect();
-            live.retain(|id| !ended.contains_key(id));
-            let own_position = live.partition_point(|&id| id < own_id);
+            let counts =
+                (0..self.get_member_count()).map(|it| self.directory.get_listing_count(it));
+            if std::mem::replace(&mut listing_count, counts.sum()) != listing_count {
+                self.assign_turns(&mut known, own_lease);
+            }
             let now = self.fabric.get_time();
             let turn_length = (self.fabric.get_round_trip() * TURN_ROUND_TRIPS)
                 .clamp(ROLLBACK_TURN, MAX_ROLLBACK_TURN);
-            for (&id, &age) in ended.iter().filter(|(id, _)| **id != own_id) {
-                let new = EndedLease { detected_at: now, age_at_detection: age, is_started: false };
-                let state = known.entry(id).or_insert(new);
-                let distance =
-                    own_position + live.len() - live.partition_point(|&other| other < id);
-                let turn = if Some(id) == own_lease { 0 } else { distance % live.len().max(1) };
-                if !state.is_started && now >= state.detected_at + turn_length * turn as u32 {
+            for (&id, state) in &mut known {
+                let EndedLease { detected_at, release_at, turn, is_started } = *state;
+                if !is_started && now >= detected_at + turn_length * turn as u32 {
                     state.is_started = true;
-                    let release_at =
-                        state.detected_at + RELEASE_DELAY.saturating_sub(state.age_at_detection);
                     let task = self.clone().recover_lease(id, turn, release_at, repairer.clone());
                     self.spawner.spawn(task);
                 }
@@ -113,6 +108,26 @@ impl Session {
         }
     }
 
+    /// Makes `known` the ended leases of the last listings, each with the turn of this worker.
+    fn assign_turns(&self, known: &mut BTreeMap<LeaseId, EndedLease>, own_lease: Option<LeaseId>) {
+        let (ended, own_id) = (self.directory.list_ended(), self.lease.id);
+        known.retain(|id, _| ended.contains_key(id));
+        let table = self.directory.get_table(self.directory.get_own_home());
+        let live = table
+            .values()
+            .filter(|it| !ended.contains_key(&it.id) && !self.lease.is_reserved_slot(it.slot));
+        let live: Vec<_> = live.map(|info| info.id).collect();
+        let own_position = live.partition_point(|&id| id < own_id);
+        let now = self.fabric.get_time();
+        for (&id, &age) in ended.iter().filter(|(id, _)| **id != own_id) {
+            let release_at = now + RELEASE_DELAY.saturating_sub(age);
+            let new = EndedLease { detected_at: now, release_at, turn: 0, is_started: false };
+            let distance = own_position + live.len() - live.partition_point(|&other| other < id);
+            known.entry(id).or_insert(new).turn =
+                if Some(id) == own_lease { 0 } else { distance % live.len().max(1) };
+        }
+    }
+
     async fn recover_lease(
         self: Rc<Self>,
         id: LeaseId,
@@ -120,15 +135,21 @@ impl Session {
         release_at: Timestamp,
         repairer: Rc<dyn Repairer>,
     ) {
-        self.roll_back_lease(id).await;
-        if !self.has_all_backups() {
-            self.spawner.spawn(self.clone().release_if_slots_run_out(id, release_at));
-            if self.supervisor.is_previous_lease(id) {
-                let (_, records) = self.read_lock_lists(id).await;
-                list_locked_nodes(&records).for_each(|node| self.remove_needless_mark(node, id));
-            }
+        if self.check_released_before_turn(id, turn).await {
+            return;
         }
+        let has_rolled_back = self.roll_back_lease(id).await;
+        self.spawner.spawn(self.clone().release_if_slots_run_out(id, release_at));
+        if !self.has_all_backups() && self.supervisor.is_previous_lease(id) {
+            let (_, records) = self.read_lock_lists(id).await;
+            list_locked_nodes(&records).for_each(|node| self.remove_needless_mark(node, id));
+        }
+        // The settlement must read the lock lists before they are released.
+        let turn = if has_rolled_back && self.directory.skips_release_delay(id) { 0 } else { turn };
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
+        if self.check_released_before_turn(id, turn).await {
+            return;
+        }
         if self.acquire_settlement(id).await {
             while !self.settle_lease(id, &repairer).await {
                 while !self.is_fully_writable() {
@@ -137,23 +158,38 @@ impl Session {
             }
             self.fabric.count_event("lease_settled");
         }
-        self.fabric.sleep(release_at - self.fabric.get_time()).await;
+        self.wait_for_release_delay(id, release_at).await;
         if !self.list_slots(id).is_empty() {
             self.directory.call_everywhere(&Call::Release { lease: id }).await;
         }
     }
 
-    /// Releases the rolled-back lease `id` once no other session could start. Its settlement can last until
-    /// every shard has a backup.
+    /// Returns whether a worker before `turn` has released `id` without a delay. Its slots then have another
+    /// lease and no flags, so each later turn would repeat the work on the lock lists of that one.
+    async fn check_released_before_turn(&self, id: LeaseId, turn: usize) -> bool {
+        turn > 0 && self.directory.skips_release_delay(id) && !self.directory.check_listed(id).await
+    }
+
+    async fn wait_for_release_delay(&self, id: LeaseId, release_at: Timestamp) {
+        let exemption =
+            self.directory.updated.wait_until(|| self.directory.skips_release_delay(id));
+        self.fabric.run_with_timeout(release_at - self.fabric.get_time(), exemption).await;
+    }
+
+    /// Releases the rolled-back lease `id` once no other session could start. Its settlement can wait for a later
+    /// epoch or for free nodes. One that has begun goes on, and otherwise the sweep does that work.
     async fn release_if_slots_run_out(self: Rc<Self>, id: LeaseId, release_at: Timestamp) {
-        let limit = self.lease.get_first_reserved_slot() as usize;
-        let is_full = |&(member, _): &(usize, u32)| self.directory.get_table(member).len() >= limit;
-        self.fabric.sleep(release_at + SETTLEMENT_TURN - self.fabric.get_time()).await;
-        while !self.list_slots(id).is_empty() {
-            if self.list_slots(id).iter().any(is_full) {
-                return self.release_unsettled_lease(id).await;
-            }
+        self.wait_for_release_delay(id, release_at).await;
+        loop {
             self.fabric.sleep(SETTLEMENT_TURN).await;
+            if self.list_slots(id).is_empty() {
+                return;
+            } else if self.directory.get_slot_usage() == SlotUsage::Exhausted
+                && self.directory.check_listed(id).await
+                && self.directory.get_slot_usage() == SlotUsage::Exhausted
+            {
+                return self.release_rolled_back_lease(id).await;
+            }
         }
     }
 
@@ -191,9 +227,11 @@ impl Session {
         !self.is_fully_writable() && self.lease.configuration.has_divergent_replica()
     }
 
-    async fn roll_back_lease(self: &Rc<Self>, id: LeaseId) {
+    /// Returns `false` if `id` was rolled back already.
+    async fn roll_back_lease(self: &Rc<Self>, id: LeaseId) -> bool {
         let _suspension = self.fabric.suspend_pace();
-        if !self.check_stage(id, RecoveryStage::RolledBack).await {
+        let is_needed = !self.check_stage(id, RecoveryStage::RolledBack).await;
+        if is_needed {
             let (slots, records) = self.read_lock_lists(id).await;
             let mut nodes = self.free_idle_locks(list_locked_nodes(&records).collect(), id).await;
             // Nodes that wait for a copy would otherwise use up the concurrency limit.
@@ -210,6 +248,7 @@ impl Session {
                 "rolled back an ended lease"
             );
         }
+        is_needed
     }
 
     /// Frees the locks of the fenced lease `id` among `nodes` that need no rollback, and returns the other nodes.
@@ -232,6 +271,10 @@ impl Session {
     pub(crate) async fn release_unsettled_lease(self: &Rc<Self>, id: LeaseId) {
         self.directory.refresh_all_tables().await;
         self.roll_back_lease(id).await;
+        self.release_rolled_back_lease(id).await;
+    }
+
+    async fn release_rolled_back_lease(&self, id: LeaseId) {
         self.directory.call_everywhere(&Call::Release { lease: id }).await;
         self.fabric.count_event("unsettled_lease_released");
     }
@@ -461,10 +504,10 @@ impl Session {
     /// Waits for some seconds while ended leases hold most scratch slots. Only a session settles
     /// them, so the workers that fill the last ones should not all exit.
     pub async fn wait_for_free_slots(&self) {
-        let (directory, limit) = (&self.directory, self.lease.scratch_slot_count * 3 / 4);
-        if self.lease.slots[0] >= limit {
+        let (directory, limit) = (&self.directory, self.lease.get_max_session_count());
+        if self.lease.slots[0] as usize >= limit {
             self.fabric.count_event("exit_delayed");
-            let has_room = || directory.get_lease_count() < limit as usize;
+            let has_room = || directory.get_lease_count() < limit;
             directory.refresh_table(directory.get_own_home()).await;
             self.fabric
                 .run_with_timeout(RELEASE_DELAY * 3 / 2, directory.updated.wait_until(has_room))

@@ -67,7 +67,11 @@ impl Plan {
             batches_frames: choose(random, &[true, true, false]),
             memory: MemoryOptions {
                 capacity_bytes: choose(random, capacities_mib) << 20,
-                scratch_slot_count: defaults.memory.scratch_slot_count.max(8 * worker_count as u32),
+                // A large fleet has the proportions of 1,600 workers and 4,096 slots.
+                scratch_slot_count: match worker_counts == LARGE_FLEETS {
+                    true => worker_count as u32 * 5 / 2,
+                    false => defaults.memory.scratch_slot_count,
+                },
                 ..defaults.memory
             },
             ..defaults

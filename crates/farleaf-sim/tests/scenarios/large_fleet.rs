@@ -5,6 +5,7 @@
 //! load of one memory server, the pool and its peak rate are twice as large.
 
 mod maintenance;
+mod slots;
 mod zones;
 
 use std::time::Duration;

@@ -57,17 +57,6 @@ fn a_worker_joins_although_some_copies_of_the_configuration_are_damaged() {
     cluster.finish();
 }
 
-#[test]
-fn a_planned_change_waits_until_every_worker_can_get_a_second_slot() {
-    let mut cluster = Cluster::new(1, ClusterOptions::default());
-    cluster.connect_workers(20);
-    let restarted = cluster.get_servers()[0];
-    cluster.network.restart_server(restarted);
-    cluster.wait_for_recovery();
-    RequiredEvent::new("change_awaits_slots").observe_network(&cluster.network);
-    cluster.finish();
-}
-
 /// Values of different lengths need more bytes in a block than longer ones of one length.
 #[test]
 fn shorter_overwrites_leave_the_reserve_of_a_full_pool() {
