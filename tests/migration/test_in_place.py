@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -187,6 +188,13 @@ def interrupt_command(
         return kill_during_writes(server, BUSY_PREFIX, run_command)
 
 
+def find_epoch(log_path: Path, pattern: str) -> int:
+    """Return the epoch in the first match of `pattern`."""
+    match = re.search(pattern, log_path.read_text())
+    assert match is not None, f"{log_path} has no match of {pattern}"
+    return int(match[1])
+
+
 # Without a delay the change is accepted and not installed. With one, its epoch has begun.
 @pytest.mark.parametrize("delay_seconds", [0, 0.15])
 @pytest.mark.parametrize(
@@ -214,7 +222,11 @@ def test_a_pool_that_was_stopped_during_a_move_finishes_it(
             assert status["moving_shards"] > 0 or status["is_reconfiguring"]
         with run_memory_servers(EXECUTABLE, addresses, tmp_path) as pool:
             pool = replace(pool, memory_servers=",".join(addresses[:4]))
-            with run_compute_server(EXECUTABLE, pool) as server:
+            new_log_path = tmp_path / "new-log"
+            with (
+                new_log_path.open("ab") as log_file,
+                run_compute_server(EXECUTABLE, pool, log_file, ["--log-level=debug"]) as server,
+            ):
                 found = scan_entries(pool, EXECUTABLE)
                 expected |= {key: key for key, _ in found if key.startswith(BUSY_PREFIX)}
                 new_entries = {key: b"new" for key in list(expected)[::20]}
@@ -223,12 +235,10 @@ def test_a_pool_that_was_stopped_during_a_move_finishes_it(
                 assert "level 5" in pool.run_program(EXECUTABLE, "upgrade")
                 wait_until(lambda: not get_status(pool, EXECUTABLE)["is_reconfiguring"])
                 assert_lookups_equal(server, expected)
-            try:
-                assert_entries_equal(pool, EXECUTABLE, expected)
-            except AssertionError as error:
-                if "the replicas differ, and the node is not locked" in str(error):
-                    pytest.xfail("known issue D8: the replicas of a node differ")
-                raise
+            assert_entries_equal(pool, EXECUTABLE, expected)
+            # A session before the chosen change would not write to the targets of its moves.
+            chosen_epoch = find_epoch(tmp_path / "log", rf"epoch=(\d+) change={change}")
+            assert find_epoch(new_log_path, r"joined the pool epoch=(\d+)") >= chosen_epoch
             status = get_status(pool, EXECUTABLE)
             assert len(status["memory_servers"]) == (5 if command == "add" else 4)
             assert all(member["primary_shards"] > 0 for member in status["memory_servers"])

@@ -464,7 +464,7 @@ impl<'a> Attempt<'a> {
         let (_, is_changing, ()) =
             futures::try_join!(repairs, lease.prevent_reinstatement(), self.check_starts(&lease))?;
         if is_changing {
-            lease.finish_possible_reinstatement(self.joiner).await?;
+            lease.install_change_before_session(self.joiner).await?;
         }
         self.joiner.record_member_addresses(&lease);
         let lease = Lease { is_changing, ..lease.to_complete().expect("no member is missing") };

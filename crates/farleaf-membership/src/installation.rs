@@ -35,6 +35,25 @@ impl PartialLease {
         self.raise_epochs(&next).await
     }
 
+    /// Installs the accepted change and fails, if a session must not precede that change. The lease is open on all
+    /// members, and has no session.
+    ///
+    /// Such a change may be a reinstatement. Or Farleaf 0.5.0 has chosen it to finish moves, of which this release
+    /// knows nothing: even a drained session repairs and settles, and would not write to their targets.
+    pub(super) async fn install_change_before_session(
+        &self,
+        joiner: &Joiner,
+    ) -> Result<(), JoinError> {
+        if self.configuration.list_just_evicted().is_empty()
+            && self.configuration.level3_body.is_none()
+        {
+            return Ok(());
+        }
+        self.report_drained();
+        self.install_accepted_change(joiner, None).await?;
+        Err(JoinError::Reconfiguring)
+    }
+
     async fn wait_for_drain(&self) -> Result<(), JoinError> {
         let is_drained =
             |it: &Reporter| it.has_posted(Report::Drained) || it.has_posted(Report::Abstention);

@@ -46,20 +46,6 @@ impl PartialLease {
         }
     }
 
-    /// Installs the accepted change and fails, if that change could be a reinstatement. The lease is
-    /// open on all members, and has no session.
-    pub(super) async fn finish_possible_reinstatement(
-        &self,
-        joiner: &Joiner,
-    ) -> Result<(), JoinError> {
-        if self.configuration.list_just_evicted().is_empty() {
-            return Ok(());
-        }
-        self.report_drained();
-        self.install_accepted_change(joiner, None).await?;
-        Err(JoinError::Reconfiguring)
-    }
-
     /// Returns whether this epoch began with an eviction, and has had no session so far.
     pub(super) async fn check_epoch_unused(&self) -> Result<bool, JoinError> {
         Ok(!self.configuration.list_just_evicted().is_empty()
