@@ -4,10 +4,11 @@ mod load;
 mod losses;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::Fabric;
 use farleaf_layout::{GROUP_NODES, NODE_BYTES};
-use futures::future::try_join_all;
+use futures::future::{join, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 
 pub use self::load::{LOAD_REPORT_BYTES, WorkerLoad};
@@ -18,14 +19,17 @@ use super::change::Change;
 use super::configuration::Purpose;
 use super::contact::{count_live_leases, list_leases, sleep_randomly};
 use super::error::JoinError;
-use super::heartbeat::TICK;
+use super::heartbeat::{TICK, get_silence_timeout};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::placement::Load;
+use super::report::{Report, Reporter, Vote};
 use super::usage::count_used_nodes;
 
 /// The number of times that [`get_status`] starts again because the epoch changed.
 const MAX_RESTARTS: u32 = 16;
+/// No eviction and no change holds the writes for this long.
+const MAX_WRITE_PAUSE: Duration = Duration::from_secs(3);
 
 /// Whether a member answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +114,9 @@ pub struct Status {
     pub lost_ranges: u64,
     /// Whether the pool serves nothing until a member returns or `farleaf recover` runs.
     pub is_stopped: bool,
+    /// Whether workers have waited for one eviction or one change for 3 s, and start no write meanwhile. Only
+    /// [`measure_status`] sets it.
+    pub are_writes_stalled: bool,
     /// Whether the pool serves nothing until a restore from a dump has finished.
     pub is_restoring: bool,
     /// Degraded shards for which no member has room. They take no writes until one is added.
@@ -139,6 +146,7 @@ impl Status {
                 && member.if_lost != LossEffect::Tolerated
         };
         !self.is_stopped
+            && !self.are_writes_stalled
             && !self.is_restoring
             && self.lost_ranges == 0
             && self.shards_without_backup == 0
@@ -152,17 +160,21 @@ pub async fn get_status(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Sta
     estimate_status(fabric, addresses, usize::MAX).await
 }
 
-/// As [`get_status`], and also measures the latency of each member and reads the load of each worker.
+/// As [`get_status`], and also measures the latency of each member and reads the load of each worker. While writes
+/// wait for the next epoch, it waits for that too, for up to 3 s.
 pub async fn measure_status(
     fabric: &Rc<Fabric>,
     addresses: &[String],
 ) -> Result<Status, JoinError> {
-    read_status_with_restarts(
-        fabric,
-        addresses,
-        Scope { max_table_count: usize::MAX, has_load: true },
-    )
-    .await
+    let scope = Scope { max_table_count: usize::MAX, has_load: true };
+    let mut status = read_status_with_restarts(fabric, addresses, scope).await?;
+    let (epoch, deadline) = (status.epoch, fabric.get_time() + MAX_WRITE_PAUSE);
+    while status.are_writes_stalled && status.epoch == epoch && fabric.get_time() < deadline {
+        fabric.sleep(MAX_WRITE_PAUSE / 6).await;
+        status = read_status_with_restarts(fabric, addresses, scope).await?;
+    }
+    status.are_writes_stalled &= status.epoch == epoch;
+    Ok(status)
 }
 
 /// As [`get_status`], and reads only about `max_table_count` allocation tables. In a pool with more,
@@ -204,13 +216,27 @@ async fn read_status_once(joiner: &Joiner, scope: Scope) -> Result<Status, JoinE
     if lease.list_links().next().is_none() {
         return Err(errors[0].clone().expect("a missing member has an error"));
     }
+    let fabric = &lease.fabric;
     let mut status =
         lease.run_with_heartbeats(read_status(&lease, &errors, scope.max_table_count)).await;
     if let (Ok(Ok(status)), true) = (&mut status, scope.has_load) {
-        load::add_load(&lease, status).await;
+        let pause = fabric.run_with_timeout(get_silence_timeout(fabric), check_write_pause(&lease));
+        let ((), is_paused) = join(load::add_load(&lease, status), pause).await;
+        status.are_writes_stalled = !status.is_stopped && is_paused == Some(Ok(true));
     }
     lease.release().await;
     status?
+}
+
+/// Returns whether workers run, and start no write until the next epoch.
+async fn check_write_pause(lease: &PartialLease) -> Result<bool, JoinError> {
+    let (mut workers, is_changing) =
+        try_join(lease.read_voters(), lease.has_accepted_change()).await?;
+    workers.retain(|it| !it.has_posted(Report::Abstention));
+    let is_voting = |it: &Reporter| matches!(it.vote, Vote::Eviction(_));
+    let awaits_eviction = workers.iter().any(is_voting)
+        && workers.iter().all(|it| is_voting(it) || !it.lease.is_retained);
+    Ok(awaits_eviction || !workers.is_empty() && (is_changing || lease.configuration.has_moves()))
 }
 
 async fn read_status(
@@ -321,6 +347,7 @@ async fn read_status(
         lost_shards,
         lost_ranges: configuration.loss_record.map_or(0, |record| record.range_count),
         is_stopped: lost_shards > 0 || !can_evict || configuration.is_recovering(),
+        are_writes_stalled: false,
         is_restoring: configuration.restore.phase.get_owner().is_some(),
         shards_without_backup: shards.iter().filter(|shard| !shard.has_backup()).count() as u64,
         copying_shards,

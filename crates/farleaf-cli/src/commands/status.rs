@@ -62,6 +62,13 @@ impl Display for StatusText<'_> {
                  recover` if this remains"
             )?;
         }
+        if status.are_writes_stalled {
+            writeln!(
+                formatter,
+                "writes       STALLED: an eviction or a change has not finished in 3 s: check the links and the \
+                 logs of the compute servers"
+            )?;
+        }
         if status.is_restoring {
             writeln!(
                 formatter,

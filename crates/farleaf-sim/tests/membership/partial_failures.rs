@@ -5,7 +5,7 @@ use std::time::Duration;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, RequiredEvent, ServerId};
 
-use crate::harness::Pool;
+use crate::harness::{Pool, milliseconds};
 
 const FAULTY: ServerId = ServerId(3);
 
@@ -53,4 +53,48 @@ fn a_server_whose_link_passes_only_small_frames_is_evicted_once() {
         cluster.network.set_frame_limit(FAULTY, None);
         cluster.finish();
     }
+}
+
+fn measure_status(pool: &mut Pool) -> farleaf_membership::Status {
+    let addresses = pool.get_addresses();
+    let measure = async move |fabric| farleaf_membership::measure_status(&fabric, &addresses).await;
+    pool.network.run_task(measure).unwrap()
+}
+
+#[test]
+fn the_status_reports_a_stall_only_while_no_worker_wins_its_vote() {
+    let mut pool = Pool::with_workers(1, 4, 2);
+    for (index, is_stalled) in [(0, false), (1, true)] {
+        let (host, server) = (Some(pool.workers[index].0), Some(pool.servers[index]));
+        pool.network.add_cut(Cut { host, server, direction: None });
+        pool.network.run_for(Duration::from_secs(3));
+        let status = measure_status(&mut pool);
+        assert_eq!((status.are_writes_stalled, status.is_healthy()), (is_stalled, !is_stalled));
+    }
+}
+
+#[test]
+fn the_status_reports_a_stall_only_while_a_worker_leaves_the_moves_unfinished() {
+    let mut pool = Pool::with_workers(1, 4, 1);
+    let (addresses, worker) = (pool.get_addresses(), pool.workers[0].clone());
+    pool.network.restart_server(pool.servers[3]);
+    // The first of these changes starts the moves.
+    assert!(
+        pool.network
+            .run_until(Duration::from_secs(30), |it| it.get_event_count("advance_chosen") > 0)
+    );
+    let epoch = worker.1.get_configuration().unwrap().epoch;
+    pool.wait_for_workers(|_, it| it.get_configuration().is_some_and(|it| it.epoch > epoch));
+    pool.network.set_host_paused(worker.0, true);
+    pool.network.run_for(Duration::from_secs(3));
+    assert!(measure_status(&mut pool).is_healthy());
+
+    pool.network.spawn_task(async move |fabric| {
+        let lease = farleaf_membership::Joiner::new(fabric, addresses).join_provisionally().await;
+        _ = lease.run_with_heartbeats(std::future::pending::<()>()).await;
+    });
+    pool.network.run_for(milliseconds(100));
+    assert!(measure_status(&mut pool).are_writes_stalled);
+    pool.network.set_host_paused(worker.0, false);
+    assert!(measure_status(&mut pool).is_healthy());
 }

@@ -20,9 +20,9 @@ struct Writers {
 }
 
 impl Writers {
-    fn start(worker_count: usize, slot_count: u32) -> Self {
+    fn start(server_count: usize, worker_count: usize, slot_count: u32) -> Self {
         let mut options = create_options(Some(8), (worker_count as u64 / 4).max(32));
-        (options.server_count, options.network.zone_count) = (6, 3);
+        (options.server_count, options.network.zone_count) = (server_count, 3);
         options.network.jitter_percent = 50;
         options.network.memory.scratch_slot_count = slot_count;
         options.network.memory.scratch_slot_bytes = (256 << 10).max(512 * slot_count);
@@ -60,6 +60,7 @@ impl Writers {
         let error =
             errors.find(|it| !(has_fault && matches!(it, farleaf_tree::Error::OutcomeUnknown(_))));
         assert_eq!(error, None, "round {round}");
+        eprintln!("round {round}: {latency:?}");
         cluster.run_for(SECOND / 4);
     }
 
@@ -78,12 +79,13 @@ impl Writers {
     }
 
     fn add_server(&mut self) {
+        let member_count = self.cluster.get_servers().len();
         let addresses = self.cluster.engine_options.memory_servers.clone();
         let address = self.cluster.network.add_server().get_address();
         self.cluster
             .network
             .spawn_task(async move |it| add_server(&it, &addresses, &address).await.unwrap());
-        self.run_until_stable(7, false);
+        self.run_until_stable(member_count + 1, false);
     }
 
     fn restart_server(&mut self) {
@@ -103,8 +105,8 @@ impl Writers {
         self.cluster.network.kill_server(servers[0]);
         self.cluster.wait_until(|it| count_evictions(it) > eviction_count);
         self.cluster.run_for(SECOND / 20);
-        self.cluster.network.kill_server(servers[1]);
-        self.run_until_stable(member_count - 2, true);
+        servers[1..].iter().for_each(|&it| self.cluster.network.kill_server(it));
+        self.run_until_stable(member_count - servers.len(), true);
         servers.into_iter().for_each(|it| self.cluster.network.restart_server(it));
         self.run_until_stable(member_count, false);
     }
@@ -112,7 +114,7 @@ impl Writers {
 
 fn check_change(change: impl Fn(&mut Writers)) {
     for worker_count in WORKER_COUNTS {
-        let mut writers = Writers::start(worker_count, SLOT_COUNT);
+        let mut writers = Writers::start(6, worker_count, SLOT_COUNT);
         change(&mut writers);
         writers.cluster.finish();
     }
@@ -136,7 +138,7 @@ fn the_largest_fleet_writes_during_the_loss_of_a_zone() {
 #[test]
 #[ignore = "takes minutes"]
 fn a_fleet_of_3072_workers_writes_during_an_addition_a_restart_and_the_loss_of_a_zone() {
-    let mut writers = Writers::start(3072, 4096);
+    let mut writers = Writers::start(3, 3072, 4096);
     writers.add_server();
     writers.restart_server();
     writers.lose_zone();
@@ -145,7 +147,7 @@ fn a_fleet_of_3072_workers_writes_during_an_addition_a_restart_and_the_loss_of_a
 /// No session runs, so a joining worker has to copy the groups of the locked nodes before it can roll them back.
 #[test]
 fn ended_leases_with_locks_are_released_after_an_eviction_that_finds_all_slots_taken() {
-    let Writers { mut cluster, mut workers, .. } = Writers::start(48, 64);
+    let Writers { mut cluster, mut workers, .. } = Writers::start(6, 48, 64);
     for (index, &worker) in workers.iter().enumerate() {
         cluster.submit(worker, create_put(&(index as u32).to_be_bytes(), &[0; 2000]));
     }
@@ -160,4 +162,13 @@ fn ended_leases_with_locks_are_released_after_an_eviction_that_finds_all_slots_t
     assert!(cluster.network.get_time() - started_at < SECOND);
     RequiredEvent::new("unsettled_lease_released").observe_network(&cluster.network);
     cluster.finish();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_fleet_of_1536_workers_in_2048_slots_writes_during_changes_of_six_servers() {
+    let mut writers = Writers::start(6, 1536, 2048);
+    writers.add_server();
+    writers.restart_server();
+    writers.lose_zone();
 }
