@@ -34,6 +34,8 @@ spec:
   replicas: 6
   # No server is ready before all of them run.
   podManagementPolicy: Parallel
+  # A rolling update would stop a server while others are down. docs/operations/deployment.md has the steps.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels:
       app.kubernetes.io/name: farleaf-memory

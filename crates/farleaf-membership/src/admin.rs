@@ -5,6 +5,7 @@
 //! stops after the first change.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,13 +15,16 @@ use futures::future::{Either, select};
 
 use super::admission::{check_usable_link, prepare_admission, prepare_readmission};
 use super::change::{Change, Room};
-use super::configuration::RestoreState;
-use super::contact::Contact;
+use super::configuration::{EvictedServer, RestoreState};
+use super::contact::{Contact, list_leases};
 use super::error::{AdminError, ChangeError, JoinError};
 use super::heartbeat::TICK;
 use super::joiner::Joiner;
 use super::lease::Lease;
-use super::upkeep::Upkeep;
+use super::placement::Load;
+use super::report::{Reporter, Vote, Votes};
+use super::upkeep::{MIN_SESSION_TIME, READMISSION_DELAY, Upkeep};
+use super::veto::check_vetoed;
 
 /// An operation fails when the pool is unavailable for this long.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -95,7 +99,7 @@ async fn run_drain(
 }
 
 /// Adds the server at `new_address` without adding shards, and drains the one at `old_address`.
-/// If the new server is smaller, that drain needs a reserve like [`drain_server`]. Repeating a finished replacement succeeds.
+/// If the pool has a reserve or the new server is smaller, that drain needs a reserve like [`drain_server`]. Repeating a finished replacement succeeds.
 ///
 /// It fails if the new server is evicted before the end, and then starts no further drain.
 pub async fn replace_server(
@@ -108,8 +112,9 @@ pub async fn replace_server(
         return Err(ChangeError::SameAddress { address: old_address.to_owned() }.into());
     }
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
-    let first_epoch = OnceCell::new();
+    let (first_epoch, had_reserve) = (OnceCell::new(), OnceCell::new());
     let plan_step = async |lease: &Lease| {
+        had_reserve.get_or_init(|| Load::new(&lease.configuration).has_reserve());
         if !is_known(lease, old_address) && !is_replaced(lease, old_address, new_address).await? {
             return Err(ChangeError::NotMember { address: old_address.to_owned() }.into());
         }
@@ -123,10 +128,17 @@ pub async fn replace_server(
         let Some(new_index) = lease.configuration.find_address(new_address) else {
             return Err(ChangeError::ReplacementEvicted { address: new_address.to_owned() }.into());
         };
+        if !verify_reached(lease, new_index).await? {
+            return Ok(Step::Wait);
+        }
         // An evicted server leaves nothing to drain, and the new one gets its share by rebalancing.
         match is_known(lease, old_address) {
             true if is_drain_running(lease, old_address) => Ok(Step::Wait),
-            true => prepare_replacement(lease, old_address, new_index).await.map(Step::Propose),
+            true => {
+                prepare_replacement(lease, old_address, new_index, had_reserve.get() == Some(&true))
+                    .await
+                    .map(Step::Propose)
+            }
             false => Ok(wait_for_plan(lease)),
         }
     };
@@ -232,7 +244,11 @@ async fn plan_addition(
             let (address, location) = (address.to_owned(), location.to_owned());
             return Err(ChangeError::AddressOfMovedMember { address, location }.into());
         }
-        return Ok(wait_for_plan(lease));
+        return Ok(if verify_reached(lease, member).await? {
+            wait_for_plan(lease)
+        } else {
+            Step::Wait
+        });
     }
     // The link may still be busy with the copies of the last admission, so that no connection opens in time.
     let fails_probe = async || match check_usable_link(lease, address).await {
@@ -241,11 +257,16 @@ async fn plan_addition(
     };
     // Each admission of a server that is evicted again at once stops the pool for seconds. One probe can
     // also fail because a worker resets the server.
-    if configuration.find_evicted(address).is_some_and(|it| it.epoch > first_epoch)
-        && fails_probe().await
-        && fails_probe().await
-    {
-        return Err(ChangeError::TooSlow { address: address.to_owned() }.into());
+    let is_evicted_again = |it: &EvictedServer| it.address == address && it.epoch > first_epoch;
+    if let Some(index) = configuration.evicted_servers.iter().position(is_evicted_again) {
+        if fails_probe().await && fails_probe().await {
+            return Err(ChangeError::TooSlow { address: address.to_owned() }.into());
+        }
+        // The workers rejoin meanwhile, and post their vetoes.
+        lease.fabric.sleep(READMISSION_DELAY).await;
+        if check_vetoed(lease, index).await == Ok(true) {
+            return Err(ChangeError::Unreached { address: address.to_owned() }.into());
+        }
     }
     match prepare_admission(lease, address, adds_shards).await {
         // Another worker is admitting or resetting the same server.
@@ -254,6 +275,34 @@ async fn plan_addition(
         }
         result => result.map(Step::Propose),
     }
+}
+
+/// Returns whether most other processes have a lease on the new `member`, and fails if they vote against it. The
+/// lease of this command would count against their vote, and hide the fault until the command has succeeded.
+async fn verify_reached(lease: &Lease, member: usize) -> Result<bool, ChangeError> {
+    let read_tables = async {
+        let mut voters = lease.to_partial().read_voters().await?;
+        if !voters.iter().any(|it| it.lease.is_retained) {
+            // The workers may not have noticed this epoch yet.
+            lease.fabric.sleep(MIN_SESSION_TIME).await;
+            voters = lease.to_partial().read_voters().await?;
+        }
+        Ok::<_, JoinError>((voters, list_leases(&lease.links[member]).await?.leases))
+    };
+    // An error means that the lease is ending.
+    let Ok((mut voters, leases)) = read_tables.await else { return Ok(false) };
+    voters.retain(|it| it.lease.id != lease.id);
+    let is_majority = |is_counted: &dyn Fn(&Reporter) -> bool| {
+        Votes::count_matching(&lease.fabric, &voters, is_counted).exceeds_fraction(1, 2)
+    };
+    let vote = Vote::for_eviction(&[member]);
+    if is_majority(&|voter| voter.vote == vote && !voter.lease.is_retained) {
+        return Err(ChangeError::Unreached {
+            address: lease.configuration.members[member].address.clone(),
+        });
+    }
+    let ids: BTreeSet<_> = leases.iter().map(|it| it.id).collect();
+    Ok(!is_majority(&|voter| !ids.contains(&voter.lease.id)))
 }
 
 /// Returns whether `address` is draining, or the next change may start a drain.
@@ -265,16 +314,17 @@ fn is_drain_running(lease: &Lease, address: &str) -> bool {
             .is_some_and(|it| configuration.members[it].is_draining)
 }
 
-/// Returns the change that drains `old_address` onto the member at `new_index`. Only a smaller server can
-/// reduce the reserve.
+/// Returns the change that drains `old_address` onto the member at `new_index`. It keeps the reserve, unless the pool
+/// had none before the command and the new server is no smaller.
 async fn prepare_replacement(
     lease: &Lease,
     old_address: &str,
     new_index: usize,
+    had_reserve: bool,
 ) -> Result<Change, AdminError> {
     let (configuration, members) = (&lease.configuration, &lease.configuration.members);
     let is_larger = |index: usize| members[index].extent_count > members[new_index].extent_count;
-    if configuration.find_address(old_address).is_some_and(is_larger) {
+    if configuration.find_address(old_address).is_some_and(|it| had_reserve || is_larger(it)) {
         return lease.prepare_drain(old_address, Room::Reserve).await;
     }
     let change = Change::Drain { address: old_address.to_owned() };

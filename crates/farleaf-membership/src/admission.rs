@@ -256,10 +256,11 @@ async fn verify_former_member(lease: &Lease, contact: &Contact) -> Result<(), Ad
     let evicted =
         configuration.evicted_servers.iter().find(|it| it.incarnation == info.incarnation);
     let evicted = evicted.or(configuration.find_evicted(&address));
+    let zone = evicted.filter(|it| it.incarnation == info.incarnation).and_then(|it| it.zone);
     let has_unknown_epoch = info.epoch > configuration.epoch
         || evicted.is_some_and(|it| it.incarnation == info.incarnation && it.epoch <= info.epoch);
     if !evicted.is_some_and(|it| it.is_discarded)
-        && (has_unknown_epoch || check_newer_records(lease, &records).await?)
+        && (has_unknown_epoch || check_newer_records(lease, &records, zone).await?)
     {
         // A later epoch of this pool has left an accepted change, or has ended the lease.
         return Err(match lease.to_partial().has_accepted_change().await? {

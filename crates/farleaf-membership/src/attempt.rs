@@ -405,7 +405,8 @@ impl<'a> Attempt<'a> {
         self.lease.borrow().list_missing()
     }
 
-    /// Waits until one eviction could remove all members that are still missing.
+    /// Waits until one eviction could remove all members that are still missing. No eviction would give this
+    /// worker a session meanwhile, so it abstains from the votes of the others.
     async fn wait_for_single_failure(&self) -> Result<(), JoinError> {
         let (configuration, started_at) = (self.get_lease().configuration, self.fabric.get_time());
         let is_single_failure = |missing: &[usize]| {
@@ -413,6 +414,11 @@ impl<'a> Attempt<'a> {
                 || self.fabric.has_bug(SeededBug("evict-any-minority"))
                     && configuration.has_majority_without(missing)
         };
+        let post_report = |report: Report| {
+            let lease = self.get_lease();
+            lease.members.iter().flatten().for_each(|open| report.post(lease.id, open));
+        };
+        let mut reported_missing = None;
         while !is_single_failure(&self.list_missing()) {
             self.fabric.run_with_timeout(POLL_INTERVAL, self.search.changed.wait()).await;
             let (missing, elapsed) = (self.list_missing(), self.fabric.get_time() - started_at);
@@ -423,7 +429,13 @@ impl<'a> Attempt<'a> {
                 if elapsed > SURVEY_INTERVAL + 2 * get_silence_timeout(self.fabric) {
                     return Err(self.get_error(missing[0]));
                 }
+                if reported_missing.replace(missing.len()) != Some(missing.len()) {
+                    post_report(Report::Abstention);
+                }
             }
+        }
+        if reported_missing.is_some() {
+            post_report(Report::None);
         }
         Ok(())
     }

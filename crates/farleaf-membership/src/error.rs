@@ -244,6 +244,11 @@ pub enum ChangeError {
     #[error("memory server {address} was evicted after its admission, and its link is too slow")]
     TooSlow { address: String },
     #[error(
+        "most compute servers cannot reach memory server {address}, so the pool does not keep it: check the \
+         firewall and the routes to that address, and repeat the command"
+    )]
+    Unreached { address: String },
+    #[error(
         "memory server {address} may have the last copy of a lost key range: run `farleaf recover \
          --accept-loss` first"
     )]

@@ -186,7 +186,8 @@ impl PartialLease {
         })
     }
 
-    /// Returns whether more than half of the votes are against whole zones, and none has more than that of `vote`.
+    /// Returns whether more than half of the votes are against whole zones, and none has more than that of `vote`, even
+    /// with the leases that suspect it and have not voted yet.
     /// After the failure of the link between two zones, the eviction of either lets the processes of the other work.
     fn has_zone_plurality(&self, vote: Vote, voters: &[Reporter]) -> bool {
         let zone_votes = self.list_zone_votes();
@@ -195,7 +196,10 @@ impl PartialLease {
         };
         zone_votes.contains(&vote)
             && count_support(&zone_votes).exceeds_fraction(1, 2)
-            && zone_votes.iter().all(|&other| count_support(&[other]) <= count_support(&[vote]))
+            && zone_votes.iter().all(|&other| {
+                other == vote
+                    || count_support(&[other, other.to_suspicion()]) <= count_support(&[vote])
+            })
             && !self.fabric.has_bug(SeededBug("ignore-split-vote"))
     }
 

@@ -34,14 +34,16 @@ impl PartialLease {
         let load = Load::new(&self.configuration);
         let waits_for_share = self.configuration.is_moving_shards()
             && !self.fabric.has_bug(SeededBug("ready-without-primaries"));
-        let links = self.list_links().filter(|it| !(waits_for_share && load.lacks_primaries(it.0)));
-        let declare = async |(member, link)| {
-            // Until an evicted server has returned, the loss of another may leave shards without a backup.
-            let may_stop =
-                self.configuration.evicted_servers.is_empty() || load.can_replace(&[member]);
-            send_call(link, if may_stop { &Call::PermitStop } else { &Call::SetReady }).await
+        // Until an evicted server has returned, the loss of another may leave shards without a backup.
+        let may_stop = |member| {
+            self.configuration.evicted_servers.is_empty()
+                || load.can_replace(&[member])
+                || self.fabric.has_bug(SeededBug("ready-with-one-copy"))
         };
-        try_join_all(links.map(declare)).await?;
+        let links = self
+            .list_links()
+            .filter(|it| may_stop(it.0) && !(waits_for_share && load.lacks_primaries(it.0)));
+        try_join_all(links.map(|(_, link)| send_call(link, &Call::PermitStop))).await?;
         Ok(true)
     }
 

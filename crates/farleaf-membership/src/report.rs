@@ -21,7 +21,7 @@ const WHOLE_VOTE: u64 = 1 << 32;
 pub(super) enum Report {
     /// The lease reports nothing.
     None,
-    /// The lease only observes, so it blocks no eviction and no planned change.
+    /// The lease only observes, or misses more members than one eviction removes. So it blocks no eviction and no planned change.
     Abstention,
     /// The member with this incarnation answers much later than the others.
     Slow(Incarnation),
@@ -57,11 +57,18 @@ pub(super) enum Vote {
     Eviction(u32),
     /// An evicted server should not be readmitted if the bit of its index, modulo 32, is set.
     Veto(u32),
+    /// The lease is examining the zone with this hash, and may soon vote against it.
+    Suspicion(u32),
 }
 
 impl Vote {
     pub(super) fn for_eviction(members: &[usize]) -> Self {
         Self::Eviction(xxh3_64(&encode_member_mask(members).to_le_bytes()) as u32)
+    }
+
+    /// Returns the suspicion that precedes this vote for an eviction.
+    pub(super) fn to_suspicion(self) -> Self {
+        if let Self::Eviction(hash) = self { Self::Suspicion(hash) } else { self }
     }
 
     /// The word includes a hash of the lease id, so the next user of the slot does not inherit it.
@@ -70,6 +77,7 @@ impl Vote {
             Self::None => (0, 0),
             Self::Eviction(hash) => (1, hash),
             Self::Veto(mask) => (2, mask),
+            Self::Suspicion(hash) => (3, hash),
         };
         (kind << 32 | u64::from(payload)) ^ xxh3_64(&lease.0.to_le_bytes())
     }
@@ -79,6 +87,7 @@ impl Vote {
         match word >> 32 {
             1 => Self::Eviction(word as u32),
             2 => Self::Veto(word as u32),
+            3 => Self::Suspicion(word as u32),
             _ => Self::None,
         }
     }

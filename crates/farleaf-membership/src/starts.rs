@@ -20,7 +20,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::control::{LogPosition, Start};
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Address, Fabric, Incarnation, Link, ReplyData, SeededBug};
+use farleaf_fabric::{Address, Fabric, Incarnation, Link, ReplyData, SeededBug, Zone};
 use futures::future::{OptionFuture, join, try_join_all};
 
 use super::configuration::{Configuration, Member};
@@ -386,18 +386,23 @@ pub(super) async fn read_start_records(link: &Rc<Link>) -> Result<RecordTable, J
     RecordTable::read(link, 1 << u8::BITS).await
 }
 
-/// Returns whether the `records` of a former member prove that a member of `lease` runs from an old image.
+/// Returns whether the `records` of a former member of `zone` prove that a member of `lease` runs from an old image.
+///
+/// Its log positions prove nothing about the data of its own zone, with which it shared no shard. A lost change that only it
+/// knows of is the last step of a commit, and a roll-forward or a catch-up has repeated that from the other copy.
 pub(super) async fn check_newer_records(
     lease: &Lease,
     records: &RecordTable,
+    zone: Option<Zone>,
 ) -> Result<bool, JoinError> {
     let descriptions = try_join_all(lease.links.iter().map(describe_server)).await?;
-    Ok(lease
-        .configuration
-        .members
-        .iter()
-        .zip(descriptions)
-        .any(|(member, (_, starts))| starts.is_refuted_by(records, member.start_slot)))
+    let zone = zone.filter(|_| !lease.configuration.is_separating_zones);
+    Ok(lease.configuration.members.iter().zip(descriptions).any(|(member, (_, starts))| {
+        match zone.is_some() && member.zone == zone {
+            true => starts.lacks(records.get_start(member.start_slot)),
+            false => starts.is_refuted_by(records, member.start_slot),
+        }
+    }))
 }
 
 #[cfg(test)]

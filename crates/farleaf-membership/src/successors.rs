@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use farleaf_fabric::{Epoch, Zone};
+use farleaf_fabric::{Epoch, FormatLevel, Zone};
 use futures::future::join_all;
 
 use super::admission::claim_candidate;
@@ -64,8 +64,9 @@ impl PartialLease {
         let configuration = &self.configuration;
         let contact = Contact::connect(&self.fabric, address).await.ok()?;
         let zone = self.choose_successor_zone(address, &contact).await?;
+        let has_any_zone = configuration.level >= FormatLevel::LEVEL_5;
         let has_recorded_zone =
-            configuration.find_evicted(address).is_some_and(|it| it.zone.is_some());
+            has_any_zone && configuration.find_evicted(address).is_some_and(|it| it.zone.is_some());
         let is_vacant =
             |&member: &usize| successors.iter().all(|it| member != usize::from(it.member));
         let vacancies = self.list_missing().into_iter().filter(is_vacant);
@@ -74,8 +75,14 @@ impl PartialLease {
                 || has_recorded_zone
                 || configuration.members[member].zone == zone
         };
-        let Some(member) = vacancies.chain(0..configuration.members.len()).find(has_zone) else {
-            tracing::warn!(address, "an empty server is not used, since no member has its --zone");
+        let Some(member) = vacancies
+            .chain((0..configuration.members.len()).filter(|_| has_any_zone))
+            .find(has_zone)
+        else {
+            tracing::warn!(
+                address,
+                "an empty server is not used, since no member that it could replace has its --zone"
+            );
             return None;
         };
         let successor = self.claim_empty_server(member, &contact).await?;

@@ -59,8 +59,19 @@ async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
         let Some(suspect) = find_suspect(&alarm) else { return alarm };
         tracing::debug!(%alarm, "a member is suspected");
         let domain = lease.configuration.list_evictable_with(suspect);
+        let has_zones = lease.configuration.has_zones();
+        if has_zones {
+            // Workers notice one fault up to two ticks apart, which is less than an examination takes.
+            lease
+                .to_partial()
+                .exclude_members(&domain)
+                .post_vote(Vote::for_eviction(&domain).to_suspicion());
+        }
         match reach_verdict(lease, joiner, &domain).await {
             Ok(Verdict::Cleared) => {
+                if has_zones {
+                    joiner.veto.post_vetoes(lease);
+                }
                 lease.fabric.count_event("suspect_cleared");
                 joiner.clear_suspects();
                 joiner.close_spare_links();

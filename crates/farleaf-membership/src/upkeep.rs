@@ -1,6 +1,6 @@
 //! The membership work of one lease: heartbeats, transfers and planned changes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
@@ -41,13 +41,13 @@ const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
 /// this after the re-replication.
-const READMISSION_DELAY: Duration = Duration::from_millis(1500);
+pub(super) const READMISSION_DELAY: Duration = Duration::from_millis(1500);
 /// A readmission and a round of moves wait at most this long for the workers to clear their backlogs,
 /// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
 const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
 const MAX_MOVE_WAIT: Duration = Duration::from_secs(8);
 /// The sessions take writes for at least this long between two planned changes, and report their backlogs meanwhile.
-const MIN_SESSION_TIME: Duration = Duration::from_millis(400);
+pub(super) const MIN_SESSION_TIME: Duration = Duration::from_millis(400);
 /// The mean time between two looks at the reports of backlogs, by any workers.
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The mean time between two attempts to declare the members ready, by any workers.
@@ -63,6 +63,9 @@ pub(super) struct Upkeep {
     /// The planned change that this worker wants to propose.
     proposal: RefCell<Option<Change>>,
     proposal_added: Notify,
+    /// Whether the next step of a plan waits for a probe of the evicted addresses.
+    awaits_probe: Cell<bool>,
+    probe_changed: Notify,
     pub(super) drain: Drain,
 }
 
@@ -77,6 +80,8 @@ impl Upkeep {
             lease,
             proposal: RefCell::default(),
             proposal_added: Notify::default(),
+            awaits_probe: Cell::new(false),
+            probe_changed: Notify::default(),
         }
     }
 
@@ -226,6 +231,10 @@ impl Upkeep {
             }
             if !self.has_moves {
                 self.wait_for_backlogs(MAX_MOVE_WAIT).await?;
+                // Each step would otherwise end the probes, and a server that has returned would wait for the whole plan.
+                self.awaits_probe.set(!configuration.evicted_servers.is_empty());
+                self.probe_changed.notify_all();
+                self.probe_changed.wait_until(|| !self.awaits_probe.get()).await;
             }
             let change = if has_mirrors { Change::StartMoves } else { Change::Advance };
             self.propose_unless_proposing(change);
@@ -305,7 +314,12 @@ impl Upkeep {
             Ok::<_, AdminError>(())
         };
         while !configuration.evicted_servers.is_empty() && self.proposal.borrow().is_none() {
-            self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
+            let request = self.probe_changed.wait_until(|| self.awaits_probe.get()).map(Ok);
+            select(pin!(self.wait_for_turn(PROBE_INTERVAL, Duration::MAX)), pin!(request))
+                .map(|it| match it {
+                    Either::Left((result, _)) | Either::Right((result, _)) => result,
+                })
+                .await?;
             if !is_urgent {
                 self.wait_for_backlogs(MAX_READMISSION_WAIT).await?;
             }
@@ -323,6 +337,8 @@ impl Upkeep {
                     Ok(()) => {}
                 }
             }
+            self.awaits_probe.set(false);
+            self.probe_changed.notify_all();
         }
         Ok(())
     }

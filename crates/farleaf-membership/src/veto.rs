@@ -56,19 +56,26 @@ impl Veto {
         self.0.borrow().get(&evicted.address).is_some_and(|member| member.is_vetoed)
     }
 
+    /// Replaces the vote of `lease` with the vetoes of this worker.
+    pub(super) fn post_vetoes(&self, lease: &Lease) {
+        let vetoed = lease
+            .configuration
+            .evicted_servers
+            .iter()
+            .enumerate()
+            .filter(|it| self.is_vetoed(it.1));
+        let mask = vetoed.fold(0, |mask, (index, _)| mask | get_veto_bit(index));
+        lease.to_partial().post_vote(Vote::Veto(mask));
+    }
+
     /// Posts the vetoes of this worker, and withdraws each once its server answers.
     pub(super) async fn maintain_report(&self, joiner: &Joiner, lease: &Lease) {
         let evicted_servers = &lease.configuration.evicted_servers;
         self.0
             .borrow_mut()
             .retain(|address, _| lease.configuration.find_evicted(address).is_some());
-        let list_vetoed = || evicted_servers.iter().enumerate().filter(|it| self.is_vetoed(it.1));
-        let post_vetoes = || {
-            let mask = list_vetoed().fold(0, |mask, (index, _)| mask | get_veto_bit(index));
-            lease.to_partial().post_vote(Vote::Veto(mask));
-        };
-        let probe = async |(_, evicted)| {
-            post_vetoes();
+        let probe = async |evicted| {
+            self.post_vetoes(lease);
             while Contact::connect(&lease.fabric, &joiner.locate_evicted(lease, evicted).await)
                 .await
                 .is_err()
@@ -76,9 +83,9 @@ impl Veto {
                 lease.fabric.sleep(PROBE_INTERVAL).await;
             }
             self.withdraw_report(&evicted.address);
-            post_vetoes();
+            self.post_vetoes(lease);
         };
-        join_all(list_vetoed().map(probe)).await;
+        join_all(evicted_servers.iter().filter(|it| self.is_vetoed(it)).map(probe)).await;
     }
 }
 

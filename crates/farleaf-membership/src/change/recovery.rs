@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use farleaf_fabric::{Epoch, Incarnation};
+use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{
@@ -18,7 +18,7 @@ pub(crate) const MAX_SUCCESSORS: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Successor {
     /// The member whose zone it has, unless its address is an evicted one. If that member is missing, and has no
-    /// earlier successor, it is the replaced one.
+    /// earlier successor, it is the replaced one. Below level 5 that is always so, and its zone always counts.
     pub(crate) member: u8,
     /// It is `None` at the address of that member.
     pub(crate) address: Option<String>,
@@ -86,7 +86,7 @@ impl Configuration {
             let address = address.unwrap_or(old.address);
             let evicted_zone = self.find_evicted(&address).and_then(|it| it.zone);
             let zone = evicted_zone
-                .filter(|_| self.has_zones())
+                .filter(|_| self.has_zones() && self.level >= FormatLevel::LEVEL_5)
                 .or(self.members[usize::from(member)].zone);
             self.evicted_servers.retain(|evicted| evicted.address != address);
             let clean_extent_start = 0;

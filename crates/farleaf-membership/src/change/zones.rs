@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use farleaf_fabric::Zone;
+use farleaf_fabric::{FormatLevel, Zone};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::Configuration;
@@ -69,7 +69,9 @@ impl Configuration {
         for (member, &index) in self.members.iter_mut().zip(&assignment.indexes) {
             member.zone = assignment.zones[usize::from(index)];
         }
-        self.rename_evicted_zones(&old_zones);
+        if self.level >= FormatLevel::LEVEL_5 {
+            self.rename_evicted_zones(&old_zones);
+        }
         self.validate_zones()?;
         if !Load::new(self).has_room_in_distinct_domains() {
             return Err(ChangeError::UnevenZones);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use farleaf_membership::{ChangeError, add_server, replace_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, RequiredEvent, ServerId};
 
@@ -65,7 +66,7 @@ fn measure_status(pool: &mut Pool) -> farleaf_membership::Status {
 fn the_status_reports_a_stall_only_while_no_worker_wins_its_vote() {
     let mut pool = Pool::with_workers(1, 4, 2);
     for (index, is_stalled) in [(0, false), (1, true)] {
-        let (host, server) = (Some(pool.workers[index].0), Some(pool.servers[index]));
+        let (host, server) = (Some(pool.workers[index].0), Some(pool.servers[2 + index]));
         pool.network.add_cut(Cut { host, server, direction: None });
         pool.network.run_for(Duration::from_secs(3));
         let status = measure_status(&mut pool);
@@ -97,4 +98,45 @@ fn the_status_reports_a_stall_only_while_a_worker_leaves_the_moves_unfinished() 
     assert!(measure_status(&mut pool).are_writes_stalled);
     pool.network.set_host_paused(worker.0, false);
     assert!(measure_status(&mut pool).is_healthy());
+}
+
+#[test]
+fn a_worker_with_a_bad_link_does_not_block_the_eviction_of_another_server() {
+    let mut pool = Pool::with_workers(1, 4, 2);
+    let (host, server) = (Some(pool.workers[1].0), Some(pool.servers[0]));
+    pool.network.add_cut(Cut { host, server, direction: None });
+    pool.network.run_for(Duration::from_secs(4));
+    pool.network.set_server_paused(FAULTY, true);
+    let worker = pool.workers[0].1.clone();
+    let has_evicted = || worker.get_configuration().is_some_and(|it| it.members.len() == 3);
+    assert!(pool.network.run_until(Duration::from_secs(2), |_| has_evicted()));
+    pool.network.run_for(Duration::from_secs(10));
+    assert_eq!(pool.get_status().evicted_servers, [FAULTY.get_address()]);
+}
+
+#[test]
+fn the_addition_of_a_server_that_the_workers_cannot_reach_fails() {
+    for (worker_count, is_replacement) in [(1, false), (3, false), (1, true), (3, true)] {
+        let mut pool = Pool::with_workers(1, 4, worker_count);
+        let (addresses, server) = (pool.get_addresses(), pool.network.add_server());
+        for &(host, _) in &pool.workers {
+            pool.network.add_cut(Cut { host: Some(host), server: Some(server), direction: None });
+        }
+        let result = pool.network.run_task(async move |fabric| match is_replacement {
+            true => replace_server(&fabric, &addresses, &addresses[0], &server.get_address()).await,
+            false => add_server(&fabric, &addresses, &server.get_address()).await,
+        });
+        let address = server.get_address();
+        let errors = [
+            ChangeError::Unreached { address: address.clone() },
+            ChangeError::ReplacementEvicted { address },
+        ];
+        assert!(
+            errors.into_iter().any(|it| result == Err(it.into())),
+            "{result:?} with {worker_count} workers"
+        );
+        pool.wait_for_members(4);
+        pool.check_writes();
+        assert!(pool.get_event_count("admission_chosen") <= 2);
+    }
 }

@@ -58,3 +58,18 @@ fn a_repeated_replacement_needs_a_descriptor_for_the_old_server() {
     );
     assert_eq!(run_replace(None), Ok(()));
 }
+
+#[test]
+fn a_replacement_by_a_member_that_has_grown_the_pool_keeps_the_reserve() {
+    let mut pool = Pool::with_workers(1, 4, 1);
+    let (addresses, address) = (pool.get_addresses(), pool.network.add_server().get_address());
+    let arguments = (addresses.clone(), address.clone());
+    let add = async move |it| farleaf_membership::add_server(&it, &arguments.0, &arguments.1).await;
+    pool.network.run_task(add).unwrap();
+    // No shard is empty afterwards.
+    pool.check_writes();
+    let expected = ChangeError::NoReserve { address: addresses[0].clone() };
+    let replace = async move |it| replace_server(&it, &addresses, &addresses[0], &address).await;
+    assert_eq!(pool.network.run_task(replace), Err(expected.into()));
+    assert!(pool.get_status().has_reserve);
+}

@@ -8,9 +8,9 @@ use farleaf_membership::{
     AdminError, ChangeError, JoinError, LossEffect, RecoveryError, RecoveryRisk, add_server,
     apply_zones, drain_server,
 };
-use farleaf_sim::{Cut, HostId, NetworkOptions, RequiredEvent, ServerId};
+use farleaf_sim::{Crash, Cut, HostId, NetworkOptions, RequiredEvent, ServerId};
 
-use crate::harness::{Pool, milliseconds};
+use crate::harness::{MAX_WRITERS, Pool, milliseconds};
 
 const ZONE_COUNT: usize = 3;
 const SETTLE_TIME: Duration = Duration::from_secs(10);
@@ -417,4 +417,48 @@ fn a_recovery_gives_a_spare_the_zone_that_it_reports() {
             assert_eq!(get_recorded_zone(&mut pool, ServerId(spare)), Some(expected));
         }
     }
+}
+
+#[test]
+fn a_cut_between_two_zones_evicts_the_one_with_fewer_workers() {
+    for seed in 0..20 {
+        let options =
+            NetworkOptions { zone_count: ZONE_COUNT, jitter_percent: 50, ..Default::default() };
+        let mut pool = Pool::new(seed, 6, options);
+        // The later workers are idle, so they notice the cut at very different times.
+        pool.start_workers(MAX_WRITERS as usize + 5);
+        pool.workers
+            .drain(..MAX_WRITERS as usize)
+            .for_each(|it| pool.network.kill_host(it.0, Crash::Immediate));
+        pool.network.run_for(Duration::from_secs(2));
+        for (index, &(host, _)) in pool.workers.iter().enumerate() {
+            for server in list_servers(&pool, usize::from(index < 2)) {
+                pool.network.add_cut(Cut {
+                    host: Some(host),
+                    server: Some(server),
+                    direction: None,
+                });
+            }
+        }
+        pool.network.run_for(Duration::from_secs(2));
+        assert_eq!(count_sessions(&pool), 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn no_server_is_ready_while_a_lost_zone_has_used_up_the_reserve() {
+    let mut pool = create_pool(6, 2, None);
+    let count_ready = |pool: &mut Pool| {
+        pool.network.run_for(Duration::from_secs(3));
+        pool.servers
+            .iter()
+            .filter(|&&it| pool.network.get_memory(it).is_some_and(|it| it.is_ready()))
+            .count()
+    };
+    kill_zone(&mut pool, 0);
+    pool.wait_until_stable(4);
+    assert_eq!(count_ready(&mut pool), 0);
+    list_servers(&pool, 0).into_iter().for_each(|it| pool.network.restart_server(it));
+    pool.wait_until_stable(6);
+    assert_eq!(count_ready(&mut pool), 6);
 }

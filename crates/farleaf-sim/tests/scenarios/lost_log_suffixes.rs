@@ -9,7 +9,7 @@ use farleaf_membership::{add_server, observe};
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{
-    Cluster, Crash, Cut, DiskOptions, HostId, Image, Load, Plan, RequiredEvent, ServerId,
+    Cluster, Crash, Cut, Direction, DiskOptions, HostId, Image, Load, Plan, RequiredEvent, ServerId,
 };
 use farleaf_tree::Response;
 use fastrand::Rng;
@@ -306,4 +306,36 @@ fn a_dropped_write_whose_backup_is_lost_looks_like_an_interrupted_commit() {
 fn a_dropped_write_whose_backup_is_lost_is_detected() {
     let (value, _) = read_after_loss_of_both_copies(true);
     assert!(value != b"old", "known issue: the loss of the backup hides a dropped write");
+}
+
+/// A zone fails. Its primary loses the last step of a commit, of which only the other server of that zone knows.
+#[test]
+fn the_return_of_a_witness_from_the_same_zone_does_not_stop_the_pool() {
+    let mut options = create_options(None, 4);
+    options.network.disk = Some(DiskOptions { sync_time: SYNC_TIME, log_bytes: 1 << 20 });
+    (options.server_count, options.network.zone_count) = (6, 3);
+    let mut cluster = Cluster::new(1, options);
+    let ([primary, _], _) = locate_first_shard(&mut cluster, ROOT);
+    let (witness, writer) = (ServerId((primary.0 + 3) % 6), cluster.connect_worker());
+    cluster.execute(writer, create_put(b"key", b"old")).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let snapshot = copy_disk_before_acknowledgement(&mut cluster, writer, primary, b"new");
+    let cuts = cluster.list_zone_cuts(0, None).into_iter().filter(|it| it.host == Some(writer));
+    assert_eq!(primary.0 % 3, 0, "the writer is in the first zone");
+    cuts.for_each(|cut| {
+        cluster.network.add_cut(Cut { direction: Some(Direction::Requests), ..cut })
+    });
+    cluster.run_for(Duration::from_millis(220));
+    cluster.kill_host(writer, Crash::Machine);
+    let image = cluster.network.stop_server(witness);
+    cluster.network.kill_server(primary);
+    let reader = cluster.connect_worker();
+    for (server, image) in [(primary, snapshot), (witness, image)] {
+        cluster.run_for(Duration::from_secs(10));
+        cluster.network.resume_server(server, image.as_ref());
+    }
+    RequiredEvent::new("shard_caught_up").observe_network(&cluster.network);
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 6);
+    assert_eq!(get_value(&mut cluster, reader, b"key").unwrap()[..], b"new"[..]);
+    cluster.finish();
 }
