@@ -280,29 +280,34 @@ async fn plan_addition(
 /// Returns whether most other processes have a lease on the new `member`, and fails if they vote against it. The
 /// lease of this command would count against their vote, and hide the fault until the command has succeeded.
 async fn verify_reached(lease: &Lease, member: usize) -> Result<bool, ChangeError> {
-    let read_tables = async {
-        let mut voters = lease.to_partial().read_voters().await?;
-        if !voters.iter().any(|it| it.lease.is_retained) {
-            // The workers may not have noticed this epoch yet.
-            lease.fabric.sleep(MIN_SESSION_TIME).await;
-            voters = lease.to_partial().read_voters().await?;
-        }
-        Ok::<_, JoinError>((voters, list_leases(&lease.links[member]).await?.leases))
+    let is_majority = |voters: &[Reporter], is_counted: &dyn Fn(&Reporter) -> bool| {
+        Votes::count_matching(&lease.fabric, voters, is_counted).exceeds_fraction(1, 2)
     };
     // An error means that the lease is ending.
-    let Ok((mut voters, leases)) = read_tables.await else { return Ok(false) };
-    voters.retain(|it| it.lease.id != lease.id);
-    let is_majority = |is_counted: &dyn Fn(&Reporter) -> bool| {
-        Votes::count_matching(&lease.fabric, &voters, is_counted).exceeds_fraction(1, 2)
+    let read_voters = async || {
+        let mut voters = lease.to_partial().read_voters().await.ok()?;
+        voters.retain(|it| it.lease.id != lease.id);
+        Some(voters)
     };
+    // A session has every member.
+    if read_voters().await.is_some_and(|it| is_majority(&it, &|voter| voter.lease.is_retained)) {
+        return Ok(true);
+    }
+    // The workers may not have noticed this epoch yet.
+    lease.fabric.sleep(MIN_SESSION_TIME).await;
+    let Some(voters) = read_voters().await else { return Ok(false) };
     let vote = Vote::for_eviction(&[member]);
-    if is_majority(&|voter| voter.vote == vote && !voter.lease.is_retained) {
+    if is_majority(&voters, &|voter| voter.vote == vote && !voter.lease.is_retained) {
         return Err(ChangeError::Unreached {
             address: lease.configuration.members[member].address.clone(),
         });
     }
-    let ids: BTreeSet<_> = leases.iter().map(|it| it.id).collect();
-    Ok(!is_majority(&|voter| !ids.contains(&voter.lease.id)))
+    if is_majority(&voters, &|voter| voter.lease.is_retained) {
+        return Ok(true);
+    }
+    let Ok(table) = list_leases(&lease.links[member]).await else { return Ok(false) };
+    let ids: BTreeSet<_> = table.leases.iter().map(|it| it.id).collect();
+    Ok(!is_majority(&voters, &|voter| !ids.contains(&voter.lease.id)))
 }
 
 /// Returns whether `address` is draining, or the next change may start a drain.

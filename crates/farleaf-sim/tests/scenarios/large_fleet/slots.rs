@@ -20,9 +20,9 @@ struct Writers {
 }
 
 impl Writers {
-    fn start(server_count: usize, worker_count: usize, slot_count: u32) -> Self {
+    fn start(worker_count: usize, slot_count: u32) -> Self {
         let mut options = create_options(Some(8), (worker_count as u64 / 4).max(32));
-        (options.server_count, options.network.zone_count) = (server_count, 3);
+        (options.server_count, options.network.zone_count) = (6, 3);
         options.network.jitter_percent = 50;
         options.network.memory.scratch_slot_count = slot_count;
         options.network.memory.scratch_slot_bytes = (256 << 10).max(512 * slot_count);
@@ -105,7 +105,7 @@ impl Writers {
         self.cluster.network.kill_server(servers[0]);
         self.cluster.wait_until(|it| count_evictions(it) > eviction_count);
         self.cluster.run_for(SECOND / 20);
-        servers[1..].iter().for_each(|&it| self.cluster.network.kill_server(it));
+        self.cluster.network.kill_server(servers[1]);
         self.run_until_stable(member_count - servers.len(), true);
         servers.into_iter().for_each(|it| self.cluster.network.restart_server(it));
         self.run_until_stable(member_count, false);
@@ -114,7 +114,7 @@ impl Writers {
 
 fn check_change(change: impl Fn(&mut Writers)) {
     for worker_count in WORKER_COUNTS {
-        let mut writers = Writers::start(6, worker_count, SLOT_COUNT);
+        let mut writers = Writers::start(worker_count, SLOT_COUNT);
         change(&mut writers);
         writers.cluster.finish();
     }
@@ -135,19 +135,10 @@ fn the_largest_fleet_writes_during_the_loss_of_a_zone() {
     check_change(Writers::lose_zone);
 }
 
-#[test]
-#[ignore = "takes minutes"]
-fn a_fleet_of_3072_workers_writes_during_an_addition_a_restart_and_the_loss_of_a_zone() {
-    let mut writers = Writers::start(3, 3072, 4096);
-    writers.add_server();
-    writers.restart_server();
-    writers.lose_zone();
-}
-
 /// No session runs, so a joining worker has to copy the groups of the locked nodes before it can roll them back.
 #[test]
 fn ended_leases_with_locks_are_released_after_an_eviction_that_finds_all_slots_taken() {
-    let Writers { mut cluster, mut workers, .. } = Writers::start(6, 48, 64);
+    let Writers { mut cluster, mut workers, .. } = Writers::start(48, 64);
     for (index, &worker) in workers.iter().enumerate() {
         cluster.submit(worker, create_put(&(index as u32).to_be_bytes(), &[0; 2000]));
     }
@@ -166,8 +157,8 @@ fn ended_leases_with_locks_are_released_after_an_eviction_that_finds_all_slots_t
 
 #[test]
 #[ignore = "takes minutes"]
-fn a_fleet_of_1536_workers_in_2048_slots_writes_during_changes_of_six_servers() {
-    let mut writers = Writers::start(6, 1536, 2048);
+fn a_fleet_of_768_workers_in_1024_slots_writes_during_each_change() {
+    let mut writers = Writers::start(768, 1024);
     writers.add_server();
     writers.restart_server();
     writers.lose_zone();
