@@ -40,7 +40,7 @@ const SURVEY_GRACE: Duration = Duration::from_millis(20);
 /// The number of times that [`observe`] starts again because the epoch changed.
 const MAX_OBSERVER_RESTARTS: u32 = 8;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(4);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The starting point of an [`Attempt`].
 pub(super) struct Discovery {
@@ -80,6 +80,8 @@ pub struct Joiner {
     has_seen_pool: Cell<bool>,
     /// Whether some member's copy of the configuration failed its checksum.
     pub(super) has_seen_damage: Cell<bool>,
+    /// Whether the last attempt has found no slot, and the release delay of an ended lease is about to pass.
+    pub(super) expects_free_slot: Cell<bool>,
     last_error: RefCell<Option<JoinError>>,
 }
 
@@ -115,6 +117,7 @@ impl Joiner {
             agreed_addresses: AgreedAddresses::default(),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
+            expects_free_slot: Cell::new(false),
             last_error: RefCell::default(),
         }
     }
@@ -155,6 +158,9 @@ impl Joiner {
             };
             tracing::debug!(%error, "an attempt to join the pool failed");
             self.set_last_error(error);
+            if self.expects_free_slot.take() {
+                retry_delay = retry_delay.min(MAX_RETRY_DELAY / 8);
+            }
             sleep_randomly(&self.fabric, retry_delay).await;
             retry_delay = (2 * retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         }
@@ -199,7 +205,8 @@ impl Joiner {
         lease: Rc<Lease>,
         reclaim_slots: &impl AsyncFn(&Rc<Lease>, LeaseId),
     ) -> Result<Rc<Lease>, JoinError> {
-        let error = match lease.run_with_heartbeats(retain_slots(&lease, reclaim_slots)).await {
+        let error = match lease.run_with_heartbeats(retain_slots(self, &lease, reclaim_slots)).await
+        {
             Ok(Ok(())) => return Ok(lease),
             Ok(Err(error)) => error,
             Err(end) => {

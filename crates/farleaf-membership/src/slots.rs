@@ -23,6 +23,7 @@ use futures::future::try_join_all;
 
 use super::contact::{list_leases, send_call};
 use super::error::JoinError;
+use super::joiner::{Joiner, MAX_RETRY_DELAY};
 use super::lease::Lease;
 
 /// An ended lease keeps its slots for this long. Its mailbox peers read their last answers there, unless a new epoch has
@@ -72,6 +73,7 @@ impl Lease {
 /// Makes the slots of `lease` outlast it, unless they are needed for other leases. If only ended leases
 /// are in the way, it calls `reclaim_slots` with one of them for the next attempt.
 pub(super) async fn retain_slots(
+    joiner: &Joiner,
     lease: &Rc<Lease>,
     reclaim_slots: &impl AsyncFn(&Rc<Lease>, LeaseId),
 ) -> Result<(), JoinError> {
@@ -95,6 +97,13 @@ pub(super) async fn retain_slots(
     // Most of a fleet may be here, so their listings are spread over the members.
     let member = members[lease.fabric.choose_index(members.len())];
     let mut leases = list_leases(&lease.links[member]).await?.leases;
+    // Newer workers retry sooner, and could take all slots that become free during one retry delay.
+    let is_due =
+        |age_ms: u32| Duration::from_millis(age_ms.into()) + MAX_RETRY_DELAY >= RELEASE_DELAY;
+    joiner.expects_free_slot.set(
+        leases.iter().filter_map(|it| it.ended_for_ms).any(is_due)
+            && leases.iter().all(|it| it.epoch == lease.configuration.epoch),
+    );
     // A session also settles a lease before it releases it.
     if !leases.iter().any(is_session) {
         leases.retain(|it| {
