@@ -6,7 +6,8 @@
 
 **Cause.** One key of an event had survived, so its `MSETNX` stored nothing.
 
-**Fix.** The runbook replays every change, and each key by itself. After a failed condition, both examples read the keys and insert the absent ones. No replay can correct a counter, and the manual says so.
+**Fix.** The runbook replays every change, and each key by itself. After a failed condition, both examples read the keys and insert the absent ones. No replay can correct a counter or tell whether a lost outbox entry was handled, and the manual says so.
+`expire` in Python now deletes the keys by parcel by their own time, since a dump can bring one back without its event.
 
 **Cost.** One more read for a repeated line.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The old file preceded the loss, and nothing ever moved it.
 
-**Fix.** Once a complete dump has filled the ranges and the loss is accepted, `dump` gives the old file a second name and goes on. Replacing it was rejected, since the repair may have used another file.
+**Fix.** The first dump after a loss records that in the pool, and so does a recovery that has lost nothing. From then on `dump` gives the old file a second name and goes on. Replacing it was rejected, since the repair may have used another file.
 
-**Test.** The end of each drill in `backups/drills.rs`
+**What failed.** The first fix let the scheduled dump run from the acceptance on. It could then precede the replay, and after a second loss the changes before that dump were never replayed.
+
+**Test.** The end of each drill in `backups/drills.rs`, and `a_recovery_that_loses_nothing_does_not_stop_the_scheduled_dump`

@@ -16,7 +16,8 @@ crates/farleaf/examples/parcels.rs uses the same keys, so both programs can shar
     n depot                         The number of events that consumers have handled
 
 Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same
-lines restores both keys of every event. No replay can correct the counters.
+lines restores both keys of every event. No replay can tell whether a consumer has handled an event,
+so compute the counters anew from the events.
 """
 
 import argparse
@@ -162,12 +163,15 @@ class ParcelService:
 
     def expire_events(self, cutoff_us: int) -> int:
         """Delete the events before `cutoff_us` with both of their keys, and return their number."""
+        # A transaction would need free space. The keys by parcel go first, so that none outlives
+        # its event, and by their own time, since a restored one may have no event.
+        for page in self.read_pages(b"[p", b"(q", limit=1000):
+            keys = [key for key, _ in page if len(key) == PARCEL_KEY.size]
+            if expired_keys := [key for key in keys if PARCEL_KEY.unpack(key)[2] < cutoff_us]:
+                self.client.delete(*expired_keys)
         event_count = 0
         for depot in range(DEPOT_COUNT):
             for page in self.read_pages(*encode_period(depot, 0, cutoff_us)):
-                # A transaction would need free space. The keys by parcel go first, so that none
-                # outlives its event.
-                self.client.delete(*(Event.decode_entry(*entry).encode_keys()[1] for entry in page))
                 event_count += self.client.execute_command("DEL", *(key for key, _ in page))
         self.expire_idempotency_keys(cutoff_us)
         return event_count

@@ -60,6 +60,9 @@ def test_a_replay_restores_the_keys_that_a_loss_has_taken(cluster: Cluster, lang
         assert trial.client.mget(keys) == expected
     assert trial.run_to_end("ingest", stdin="7 1000 41 5 other;9 1 1 1 in") == ["repeated"]
     assert trial.run_to_end("find", 1) == []
+    trial.client.delete(keys[0])
+    assert trial.run_to_end("expire", 0) == ["1"]
+    assert trial.client.exists(*keys) == 0
 
 
 @pytest.mark.parametrize("language", COMMANDS)

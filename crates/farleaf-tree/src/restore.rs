@@ -47,6 +47,11 @@ impl RestoreAccess {
 pub struct PoolHistory {
     /// The identity of the pool.
     pub pool_id: u64,
+    /// The current epoch.
+    pub epoch: u64,
+    /// The last epoch with a session before the lost ranges were first listed, if that is known. A complete dump
+    /// from a later one is newer than all data that has survived.
+    pub surviving_epoch: Option<u64>,
     /// The epoch of the last recovery that may have lost entries, or 0.
     pub loss_epoch: u64,
     /// The lost ranges whose loss is not accepted, in ascending order.
@@ -89,6 +94,8 @@ async fn read_and_release(lease: &Lease) -> Result<PoolHistory, JoinError> {
     let (configuration, list) = (&lease.configuration, record.decode_list(|| None));
     Ok(PoolHistory {
         pool_id: configuration.pool_id,
+        epoch: configuration.epoch.0,
+        surviving_epoch: Some(list.session_epoch).filter(|&epoch| epoch > 0),
         loss_epoch: configuration.salvage_epoch.0,
         lost_ranges: KeyRangeSet(list.merge_classes()).list_ranges(),
         has_outdated_repair: list.has_outdated_repair(configuration),

@@ -19,7 +19,8 @@
 //! | `n`, depot | The number of events that consumers have handled |
 //!
 //! Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same lines restores both
-//! keys of every event. No replay can correct the counters.
+//! keys of every event. No replay can tell whether a consumer has handled an event, so compute the counters anew
+//! from the events.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;

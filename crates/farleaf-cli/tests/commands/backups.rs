@@ -205,6 +205,8 @@ fn the_newest_dump_fills_the_lost_ranges_in_any_order() {
     let is_lost = site.lose_servers("lost.json");
     site.run("restore --ranges lost.json undated.dump");
     site.expect_refusal("restore --ranges lost.json undated.dump", "does not tell the age");
+    site.expect_refusal("restore --ranges lost.json old.dump", "does not tell the age");
+    site.run("restore --abandon");
     site.run("restore --ranges lost.json old.dump");
     let output = site.run("restore --ranges lost.json new.dump");
     let stored_count = current.keys().filter(|key| is_lost(key)).count();
@@ -241,12 +243,53 @@ fn a_loss_that_follows_the_repair_is_not_accepted_without_another() {
     let (mut site, ..) = start_changed_site();
     drop(site.lose_servers("lost.json"));
     site.run("restore --ranges lost.json old.dump");
+    site.run("dump --skip-lost rest.dump");
     site.pool.wait_for_redundancy();
     site.pool.nodes.rotate_left(2);
     drop(site.lose_servers("lost.json"));
     site.expect_verdict("recover --accept-loss", "REFUSED: a restore has begun");
+    site.expect_refusal("restore --ranges lost.json rest.dump", "newest complete dump");
+    site.write_file("input", &site.read_file("old.dump")[..4 << 20]);
+    site.create_shell_command("restore --ranges lost.json - <input").expect_failure(1, "truncated");
+    site.expect_refusal("restore --ranges lost.json --fill-absent rest.dump", "is unfinished");
+    site.expect_verdict("recover --accept-loss", "REFUSED: a restore has begun");
     site.run("restore --abandon");
     site.run("recover --accept-loss");
+}
+
+#[test]
+fn a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range() {
+    let mut site = Site::start(3, &create_entries(6000, 2000));
+    let (client, mut evicted) = (site.pool.connect_client(), site.pool.nodes.pop().unwrap());
+    evicted.pause();
+    wait_until("the server is evicted", || {
+        let output = site.create_command("status --json").output().unwrap().stdout;
+        let status: Value = serde_json::from_slice(&output).unwrap_or_default();
+        status["evicted_servers"][0].is_string() && status["degraded_shards"] == 0
+    });
+    client.close();
+    site.run("dump index.dump");
+    site.pool.nodes.iter_mut().for_each(|node| node.kill());
+    site.pool.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    evicted.resume();
+    site.pool.nodes.push(evicted);
+    let output = run_to_exit(&mut site.create_command("recover --json --force --accept-loss"), 1);
+    site.write_file("lost.json", output.stdout);
+    site.expect_refusal("restore --ranges lost.json index.dump", "into a new pool");
+}
+
+#[test]
+fn a_recovery_that_loses_nothing_does_not_stop_the_scheduled_dump() {
+    // The nodes of an empty tree are on one pair of servers, so at most one of two disjoint pairs has them.
+    let loses_nothing = |indexes: std::ops::Range<usize>| {
+        let mut site = Site::start(4, &Entries::new());
+        site.run("dump index.dump");
+        site.pool.nodes[indexes.clone()].iter_mut().for_each(|node| node.kill());
+        site.pool.nodes[indexes].iter_mut().for_each(|node| node.restart().unwrap());
+        let is_intact = site.create_command("recover").output().unwrap().status.success();
+        is_intact.then(|| site.run("dump index.dump")).is_some()
+    };
+    assert!([0..2, 2..4, 1..3].into_iter().filter(|it| loses_nothing(it.clone())).count() > 0);
 }
 
 #[test]
@@ -280,6 +323,7 @@ fn a_repair_refuses_files_of_another_pool_or_loss() {
     site.pool.nodes.rotate_left(2);
     drop(site.lose_servers("second.json"));
     site.expect_refusal("restore --ranges first.json old.dump", "last loss");
+    site.expect_refusal("restore --ranges first.json --overwrite old.dump", "Save a new one");
     site.run("restore --ranges second.json old.dump");
 }
 

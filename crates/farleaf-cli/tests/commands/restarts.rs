@@ -396,10 +396,9 @@ fn up_keeps_the_memory_servers_of_a_stopped_pool_until_it_is_recovered() {
         let mut command = pool.pool.create_command(arguments);
         command.current_dir(&pool.directory).output().unwrap().status.success()
     };
-    wait_until("the pool is recovered", || {
-        run_recovery(&["recover", "--force", "--accept-loss"])
-            || run_recovery(&["recover", "--accept-loss"])
-    });
+    // Its exit status is 1 if it lists lost ranges.
+    run_recovery(&["recover", "--force", "--accept-loss"]);
+    wait_until("the pool is recovered", || run_recovery(&["recover", "--accept-loss"]));
     let mut lines = BufReader::new(process.take_output().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("is ready")));
     process.terminate();

@@ -130,7 +130,7 @@ impl Configuration {
     }
 
     /// Returns the last epoch that can have had a session, for a recovery that starts or runs in this one.
-    pub(crate) fn get_last_session_epoch(&self, is_epoch_unused: bool) -> Epoch {
+    pub fn get_last_session_epoch(&self, is_epoch_unused: bool) -> Epoch {
         let epoch = Epoch(self.epoch.0 - if is_epoch_unused { 1 } else { 0 });
         self.recovery.map_or(epoch, |state| state.last_session_epoch)
     }

@@ -33,7 +33,7 @@ pub struct RestoreState {
     /// The progress of a restore into a new pool.
     pub phase: RestorePhase,
     /// The owner of the last restore that has filled a new pool. By this, an owner tells its own last
-    /// step from that of a restore which has replaced it. After a repair, it is [`Repair::source_time_us`] instead.
+    /// step from that of a restore which has replaced it. After a repair, it is [`Repair::source_time_ms`] instead.
     pub finished_owner: Option<u64>,
     /// The other fields of the [`Repair`], which has no field of its own because release 0.6.0 must compute the same
     /// configurations. That release stores the last `salvage_epoch` whose ranges it has filled from a complete dump.
@@ -48,17 +48,29 @@ pub struct Repair {
     pub owner: Option<NonZeroU32>,
     /// The low bits of the `salvage_epoch` in which it began.
     pub loss_epoch: u32,
-    /// Whether the ranges of that epoch have the entries of a complete dump.
+    /// Whether its source is a complete dump.
     pub is_complete: bool,
+    /// Whether a new dump may take the name of one from before that epoch.
+    pub permits_dump: bool,
     /// The time of the newest dump that any repair has used. It is 0 for a dump that does not tell its time.
-    pub source_time_us: Option<u64>,
+    pub source_time_ms: Option<u64>,
 }
 
 impl Repair {
     /// The largest `owner`.
-    pub const MAX_OWNER: u32 = (1 << 30) - 1;
+    pub const MAX_OWNER: u32 = (1 << 29) - 1;
     const PACKED_FLAG: u64 = 1 << 63;
     const COMPLETE_FLAG: u64 = 1 << 62;
+    const DUMP_FLAG: u64 = 1 << 61;
+
+    /// Returns the state of the loss of `loss_epoch`, which has no repair unless this is one.
+    pub fn for_loss(self, loss_epoch: u64) -> Self {
+        let (loss_epoch, source_time_ms) = (loss_epoch as u32, self.source_time_ms);
+        match self.loss_epoch == loss_epoch {
+            true => self,
+            false => Self { loss_epoch, source_time_ms, ..Self::default() },
+        }
+    }
 }
 
 impl RestoreState {
@@ -66,23 +78,31 @@ impl RestoreState {
     pub fn get_repair(&self) -> Repair {
         let word = self.repair_word;
         if word & Repair::PACKED_FLAG == 0 {
-            let (is_complete, source_time_us) = (word != 0, (word != 0).then_some(0));
-            return Repair { owner: None, loss_epoch: word as u32, is_complete, source_time_us };
+            let (is_complete, source_time_ms) = (word != 0, (word != 0).then_some(0));
+            return Repair {
+                loss_epoch: word as u32,
+                is_complete,
+                source_time_ms,
+                ..Repair::default()
+            };
         }
         Repair {
             owner: NonZeroU32::new((word >> 32) as u32 & Repair::MAX_OWNER),
             loss_epoch: word as u32,
             is_complete: word & Repair::COMPLETE_FLAG != 0,
-            source_time_us: self.finished_owner,
+            permits_dump: word & Repair::DUMP_FLAG != 0,
+            source_time_ms: self.finished_owner,
         }
     }
 
     /// Returns this state with `repair` as the last one.
     pub fn with_repair(self, repair: Repair) -> Self {
         let owner = u64::from(repair.owner.map_or(0, NonZeroU32::get));
-        let flags = Repair::PACKED_FLAG | (u64::from(repair.is_complete) * Repair::COMPLETE_FLAG);
+        let flags = Repair::PACKED_FLAG
+            | (u64::from(repair.is_complete) * Repair::COMPLETE_FLAG)
+            | (u64::from(repair.permits_dump) * Repair::DUMP_FLAG);
         let repair_word = flags | owner << 32 | u64::from(repair.loss_epoch);
-        Self { finished_owner: repair.source_time_us, repair_word, ..self }
+        Self { finished_owner: repair.source_time_ms, repair_word, ..self }
     }
 }
 
@@ -93,15 +113,20 @@ mod tests {
     #[test]
     fn a_repair_is_stored_in_the_fields_of_release_0_6_0() {
         let old: RestoreState = postcard::from_bytes(&[0, 1, 77, 9]).unwrap();
-        let expected =
-            Repair { owner: None, loss_epoch: 9, is_complete: true, source_time_us: Some(0) };
+        let expected = Repair {
+            loss_epoch: 9,
+            is_complete: true,
+            source_time_ms: Some(0),
+            ..Repair::default()
+        };
         assert_eq!(old.get_repair(), expected);
         assert_eq!(RestoreState::default().get_repair(), Repair::default());
         let largest = Repair {
             owner: NonZeroU32::new(Repair::MAX_OWNER),
             loss_epoch: u32::MAX,
             is_complete: false,
-            source_time_us: Some(u64::MAX),
+            permits_dump: true,
+            source_time_ms: Some(u64::MAX),
         };
         for repair in [Repair::default(), expected, largest] {
             assert_eq!(old.with_repair(repair).get_repair(), repair);

@@ -1,7 +1,7 @@
 //! The lost ranges of a pool, divided by what their leaves hold. That decides what a restore may change there.
 //!
 //! The encoding is a sequence of fences, each after its length in 2 bytes. Each pair is a range, in ascending order,
-//! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the `first_epoch`.
+//! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the two epochs.
 //! Release 0.6.0 writes none, so its ranges are all mixed. It ignores that fence and the repetitions.
 
 use farleaf_membership::Configuration;
@@ -20,6 +20,8 @@ pub(crate) struct LossList {
     pub(crate) mixed: LostRanges,
     /// The salvage epoch of the pool before the first recovery that has added to the list, or 0 if that is unknown.
     pub(crate) first_epoch: u64,
+    /// The last epoch with a session before that recovery, in the history that has survived, or 0 if that is unknown.
+    pub(crate) session_epoch: u64,
 }
 
 impl LossList {
@@ -82,7 +84,10 @@ impl LossList {
         spans.sort_by_key(|span| &span.low);
         let mut bytes = encode_spans(spans.into_iter());
         if !bytes.is_empty() {
-            push_fence(&mut bytes, &self.first_epoch.to_le_bytes());
+            push_fence(
+                &mut bytes,
+                &[self.first_epoch, self.session_epoch].map(u64::to_le_bytes).concat(),
+            );
         }
         bytes
     }
@@ -96,15 +101,16 @@ impl LossList {
         };
         let fences = Vec::from_iter(std::iter::from_fn(take_fence));
         let (pairs, rest) = fences.as_chunks::<2>();
-        let first_epoch = rest.first().and_then(|it| it.first_chunk()).copied();
+        let epochs = rest.first().and_then(|it| it.as_chunks().0.first_chunk()).copied();
         let mut classes: [Vec<Span>; 3] = Default::default();
         for run in pairs.chunk_by(|a, b| a == b) {
             let [low, high] = run[0].map(Bytes::from_slice);
-            let count = if first_epoch.is_some() { run.len().min(3) } else { 3 };
+            let count = if epochs.is_some() { run.len().min(3) } else { 3 };
             classes[count - 1].push(Span { low, high });
         }
         let [emptied, current, mixed] = classes.map(LostRanges::from_spans);
-        Self { emptied, current, mixed, first_epoch: first_epoch.map_or(0, u64::from_le_bytes) }
+        let [first_epoch, session_epoch] = epochs.unwrap_or_default().map(u64::from_le_bytes);
+        Self { emptied, current, mixed, first_epoch, session_epoch }
     }
 }
 

@@ -237,6 +237,7 @@ async fn salvage_pool(
     } = survey;
     if configuration.loss_record.is_none() {
         loss_list.first_epoch = configuration.salvage_epoch.0;
+        loss_list.session_epoch = configuration.get_last_session_epoch(false).0;
     }
     let free_unlinked = async |survivors: &Survivors| {
         // The inner nodes prove that claimed leaves are linked, until the tables say so.

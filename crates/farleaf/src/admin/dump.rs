@@ -15,6 +15,7 @@ use super::dump_format::{
     DumpFileError, DumpOrigin, DumpReader, DumpVersion, DumpWriter, Position,
 };
 use super::dump_target::{DumpTarget, resolve_target};
+use super::restore_target::permit_dumps;
 use super::{
     AdminError, connect_for_bulk_transfer, describe_file_error, estimate_status, read_pool_history,
 };
@@ -72,8 +73,8 @@ pub enum DumpRefusal {
 /// The pool may be in use. The dump is a [snapshot](crate::Snapshot) of one moment during the call, and starts
 /// again if a memory server loses that. The file appears, readable by its owner only, once it is complete and synced. After
 /// a failure, an existing file at `path` is unchanged, unless only the sync of its directory has failed.
-/// It replaces only a dump of the same pool that is newer than its last loss of data. Once a loss is repaired from
-/// a dump and accepted, it also takes the name of an earlier dump, which it keeps as `PATH.before-loss-EPOCH`.
+/// It replaces only a dump of the same pool that is newer than its last loss of data. Once another dump has been
+/// taken since that loss, it also takes the name of an earlier one, which it keeps as `PATH.before-loss-EPOCH`.
 /// With `O_TMPFILE` and `/proc`, an incomplete file has no name, so even a killed process leaves none behind.
 ///
 /// ```
@@ -153,6 +154,11 @@ pub fn dump_with_options(
         keep_earlier_dump(&target_path, source.origin.loss_epoch)?;
     }
     file.commit().map_err(describe_failure)?;
+    // The operator takes this dump once the repair is finished. No state of the pool tells the end of a replay.
+    let DumpOrigin { loss_epoch, is_partial, .. } = source.origin;
+    if loss_epoch > 0 && !is_partial && !source.permits_dump {
+        permit_dumps(options, loss_epoch);
+    }
     report_progress(size);
     Ok(size)
 }
@@ -201,7 +207,7 @@ fn check_replacement(path: &Path, source: &DumpSource) -> Result<bool, AdminErro
     let refusal = match DumpReader::new(&file).map(|reader| reader.origin) {
         Ok(Some(old)) if old.pool_id != origin.pool_id => DumpRefusal::OtherPool,
         Ok(Some(old)) if old.loss_epoch == origin.loss_epoch => return Ok(false),
-        Ok(Some(_)) if source.is_repaired => return Ok(true),
+        Ok(Some(_)) if source.permits_dump => return Ok(true),
         Ok(Some(_)) => DumpRefusal::PrecedesLoss,
         Ok(None) => DumpRefusal::UnknownPool,
         Err(DumpFileError::Io(error)) => return Err(describe_file_error(path, error)),
@@ -230,14 +236,14 @@ struct DumpSource<'a> {
     dump_options: DumpOptions,
     origin: DumpOrigin,
     lost_ranges: Vec<KeyRange>,
-    /// Whether the last loss is repaired from a complete dump, and accepted.
-    is_repaired: bool,
+    /// See [`Repair::permits_dump`](farleaf_membership::Repair::permits_dump).
+    permits_dump: bool,
 }
 
 impl<'a> DumpSource<'a> {
     fn open(options: &'a Options, dump_options: DumpOptions) -> Result<Self, AdminError> {
         let client = connect_for_bulk_transfer(options.clone())?;
-        let PoolHistory { pool_id, loss_epoch, lost_ranges, restore, .. } =
+        let PoolHistory { pool_id, epoch, loss_epoch, lost_ranges, restore, .. } =
             read_pool_history(options)?;
         let is_partial = !lost_ranges.is_empty();
         if restore.phase.get_owner().is_some() {
@@ -248,11 +254,9 @@ impl<'a> DumpSource<'a> {
             tracing::warn!("the dump leaves out {} lost key ranges", lost_ranges.len());
         }
         let node_bytes = estimate_status(options)?.used_bytes / 2;
-        let origin = DumpOrigin { pool_id, loss_epoch, node_bytes, is_partial, time_us: 0 };
-        let repair = restore.get_repair();
-        let is_repaired =
-            !is_partial && repair.is_complete && repair.loss_epoch == loss_epoch as u32;
-        Ok(Self { options, client, dump_options, origin, lost_ranges, is_repaired })
+        let origin = DumpOrigin { pool_id, loss_epoch, node_bytes, is_partial, time_ms: 0, epoch };
+        let permits_dump = restore.get_repair().for_loss(loss_epoch).permits_dump;
+        Ok(Self { options, client, dump_options, origin, lost_ranges, permits_dump })
     }
 
     fn write_dump(
@@ -267,8 +271,8 @@ impl<'a> DumpSource<'a> {
             Error::SnapshotEnded(_) => AdminError::Snapshot(error),
             _ => AdminError::Scan(error),
         };
-        let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        let origin = DumpOrigin { time_us: time_us as u64, ..self.origin };
+        let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+        let origin = DumpOrigin { time_ms: time_ms as u64, ..self.origin };
         let mut writer = DumpWriter::new(output, self.dump_options.version, &origin)
             .map_err(describe_failure)?;
         for range in list_gaps(&self.lost_ranges) {

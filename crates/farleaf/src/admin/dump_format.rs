@@ -14,8 +14,11 @@ const MAGIC: [u8; 12] = *b"FARLEAF-DUMP";
 const PREAMBLE_BYTES: u64 = 16;
 /// From version 3 on, the four words of a [`DumpOrigin`] and their checksum follow the preamble.
 const ORIGIN_BYTES: usize = 32;
-/// The time shares a word with the flags. Release 0.6.0 writes zeros there, and ignores them.
-const TIME_SHIFT: u32 = 8;
+/// The flag shares a word with the low bits of the epoch and with the time. Release 0.6.0 writes zeros for those,
+/// and ignores them.
+const EPOCH_BITS: u32 = 20;
+const EPOCH_MASK: u64 = (1 << EPOCH_BITS) - 1;
+const TIME_SHIFT: u32 = 1 + EPOCH_BITS;
 /// Payload length and entry count, 4 bytes each.
 const BLOCK_HEADER_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 8;
@@ -73,13 +76,23 @@ pub(super) struct DumpOrigin {
     pub(super) node_bytes: u64,
     /// Whether the dump covers only some key ranges.
     pub(super) is_partial: bool,
-    /// The microseconds since 1970 at which its entries were current, or 0 if that is unknown.
-    pub(super) time_us: u64,
+    /// The milliseconds since 1970 at which its entries were current, or 0 if that is unknown.
+    pub(super) time_ms: u64,
+    /// The epoch of the pool when the dump began, if it has a time. The file has only its low bits.
+    pub(super) epoch: u64,
 }
 
 impl DumpOrigin {
+    /// Returns whether the dump is known to have begun after `epoch`.
+    pub(super) fn follows_epoch(&self, epoch: u64) -> bool {
+        let distance = self.epoch.wrapping_sub(epoch) & EPOCH_MASK;
+        self.time_ms > 0 && (1..=EPOCH_MASK / 2).contains(&distance)
+    }
+
     fn encode(&self) -> Vec<u8> {
-        let flags = self.time_us << TIME_SHIFT | u64::from(self.is_partial);
+        let flags = self.time_ms << TIME_SHIFT
+            | (self.epoch & EPOCH_MASK) << 1
+            | u64::from(self.is_partial);
         let words = [self.pool_id, self.loss_epoch, self.node_bytes, flags];
         words.map(u64::to_le_bytes).concat()
     }
@@ -93,8 +106,15 @@ impl DumpOrigin {
             let reason = "the checksum of the header does not match";
             return Err(DumpFileError::Damaged { offset: 0, reason });
         }
-        let (is_partial, time_us) = (flags & 1 == 1, flags >> TIME_SHIFT);
-        Ok(Self { pool_id, loss_epoch, node_bytes, is_partial, time_us })
+        let (is_partial, time_ms) = (flags & 1 == 1, flags >> TIME_SHIFT);
+        Ok(Self {
+            pool_id,
+            loss_epoch,
+            node_bytes,
+            is_partial,
+            time_ms,
+            epoch: flags >> 1 & EPOCH_MASK,
+        })
     }
 }
 
@@ -344,7 +364,8 @@ mod tests {
         loss_epoch: 9,
         node_bytes: 4096,
         is_partial: true,
-        time_us: 0,
+        time_ms: 0,
+        epoch: 0,
     };
 
     const VERSION_3_FILE: &[u8] = b"FARLEAF-DUMP\x03\0\0\0\

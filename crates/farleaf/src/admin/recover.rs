@@ -6,6 +6,7 @@ use farleaf_membership::Configuration;
 use farleaf_tree::{RecoveryOptions, RecoveryReport};
 
 use super::loss_list_file::LossListFile;
+use super::restore_target::permit_dumps;
 use super::{
     AdminError, estimate_status, export, read_pool_history, retry_until_timeout, run_on_fabric,
 };
@@ -54,6 +55,11 @@ pub fn recover_pool_with_directory(
     }
     if let Err(error) = run_on_fabric(options, farleaf_membership::restore_backups) {
         tracing::warn!(%error, "the pool is recovered, and some shards may have no backup");
+    }
+    // A salvage advances the loss epoch even if it loses nothing.
+    let may_have_old_data = recovery_options.force && recovery_options.accept_loss;
+    if report.entries.is_some() && report.lost_ranges.is_empty() && !may_have_old_data {
+        permit_dumps(options, report.loss_epoch);
     }
     match retry_until_timeout(options, || estimate_status(options)) {
         Ok(status) if status.is_stopped => tracing::warn!("the pool has stopped again"),

@@ -30,12 +30,15 @@ impl RepairPlan {
         &RestoreOptions { overwrite, fill_absent, .. }: &RestoreOptions,
     ) -> Result<Self, RestoreRefusal> {
         check_identities(history, report, origin, overwrite)?;
-        let DumpOrigin { is_partial, time_us, .. } = origin.unwrap_or_default();
-        // An export file has no time, since its entries have different ages.
-        let source_time_us = (!is_partial || time_us > 0).then_some(time_us);
+        let origin = origin.unwrap_or_default();
+        let (is_partial, last) = (origin.is_partial, history.restore.get_repair());
+        if is_partial && last.owner.is_some() && last.is_complete {
+            return Err(RestoreRefusal::UnfinishedRepair);
+        }
+        let source_time_ms = (!is_partial).then_some(origin.time_ms);
         let is_ordered = !overwrite && !fill_absent;
         if is_ordered {
-            check_order(history, source_time_us, is_partial)?;
+            check_order(history, &origin)?;
         }
 
         let reported = KeyRangeSet::new(&report.lost_ranges);
@@ -48,25 +51,22 @@ impl RepairPlan {
             false => select(history.emptied_ranges.iter().chain(&history.mixed_ranges).collect()),
         };
 
-        let (last, loss_epoch) = (history.restore.get_repair(), history.loss_epoch as u32);
-        let was_complete = last.is_complete && last.loss_epoch == loss_epoch;
-        let newest_time_us = last.source_time_us.max(source_time_us);
+        let last = last.for_loss(history.loss_epoch);
+        let newest_time_ms = last.source_time_ms.max(source_time_ms);
         // Nothing can remove what an interrupted restore has put into a mixed range.
         let is_reversible = history.mixed_ranges.is_empty();
         let running = Repair {
-            owner: None,
-            loss_epoch,
-            is_complete: was_complete && !replaces_entries,
-            source_time_us: if is_reversible { last.source_time_us } else { newest_time_us },
+            is_complete: !is_partial,
+            source_time_ms: if is_reversible { last.source_time_ms } else { newest_time_ms },
+            ..last
         };
-        let is_complete = was_complete || !is_partial && report.loss_epoch == history.loss_epoch;
+        let is_complete = !is_partial || last.is_complete;
         Ok(Self {
             stored_ranges,
             cleared_ranges,
-            keeps_existing_values: fill_absent
-                || is_ordered && (source_time_us.is_none() || !is_reversible),
+            keeps_existing_values: fill_absent || is_ordered && (is_partial || !is_reversible),
             running,
-            finished: Repair { is_complete, source_time_us: newest_time_us, ..running },
+            finished: Repair { owner: None, is_complete, source_time_ms: newest_time_ms, ..last },
         })
     }
 }
@@ -87,6 +87,9 @@ fn check_identities(
         (Some(pool_id), _) if pool_id != history.pool_id => RestoreRefusal::ReportOfOtherPool,
         _ if history.restore.phase.get_owner().is_some() => RestoreRefusal::PoolRestoring,
         _ if report.lost_ranges.is_empty() => RestoreRefusal::NoRanges,
+        (Some(_), _) if !is_current && !history.lost_ranges.is_empty() => {
+            RestoreRefusal::OutdatedList
+        }
         _ if overwrite => return Ok(()),
         (None, _) => RestoreRefusal::ReportOfUnknownPool,
         _ if !is_current => RestoreRefusal::StaleReport,
@@ -96,25 +99,27 @@ fn check_identities(
     })
 }
 
-/// Fails if the file could win over newer data. `source_time_us` is as [`Repair::source_time_us`], and `None` for
-/// an export file.
-fn check_order(
-    history: &PoolHistory,
-    source_time_us: Option<u64>,
-    is_partial: bool,
-) -> Result<(), RestoreRefusal> {
+/// Fails if the file with `origin` could win over newer data, or would leave older data beside its own.
+fn check_order(history: &PoolHistory, origin: &DumpOrigin) -> Result<(), RestoreRefusal> {
     let last = history.restore.get_repair();
     let is_same_loss = last.loss_epoch == history.loss_epoch as u32;
-    let has_other_source =
-        is_same_loss && last.source_time_us.is_some() && last.source_time_us != source_time_us;
-    Err(match source_time_us {
+    let (is_partial, time_ms) = (origin.is_partial, origin.time_ms);
+    let is_filled = is_same_loss && last.is_complete && last.owner.is_none();
+    let has_mixed_ranges = !history.mixed_ranges.is_empty();
+    Err(match last.source_time_ms {
         _ if history.lost_ranges.is_empty() => RestoreRefusal::AlreadyAccepted,
-        None | Some(0) if source_time_us < last.source_time_us => RestoreRefusal::UnknownAge,
-        Some(0) if is_same_loss && last.is_complete => RestoreRefusal::UnknownAge,
-        _ if source_time_us < last.source_time_us => RestoreRefusal::OlderDump,
-        _ if !history.mixed_ranges.is_empty() && (is_partial || has_other_source) => {
+        // An export file has no time, since its entries have different ages.
+        _ if is_partial && time_ms > 0 => RestoreRefusal::PartialDump,
+        _ if history.surviving_epoch.is_some_and(|epoch| origin.follows_epoch(epoch)) => {
+            RestoreRefusal::PoolPrecedesDump
+        }
+        Some(last_ms) if is_partial || time_ms == 0 && last_ms > 0 => RestoreRefusal::UnknownAge,
+        Some(0) if is_filled => RestoreRefusal::UnknownAge,
+        Some(last_ms) if time_ms < last_ms => RestoreRefusal::OlderDump,
+        Some(last_ms) if has_mixed_ranges && is_same_loss && time_ms != last_ms => {
             RestoreRefusal::MixedRanges
         }
+        _ if has_mixed_ranges && is_partial => RestoreRefusal::MixedRanges,
         _ => return Ok(()),
     })
 }

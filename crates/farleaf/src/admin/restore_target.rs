@@ -75,14 +75,31 @@ pub enum RestoreRefusal {
     #[error("the report does not list the ranges of the pool's last loss. {OVERWRITE_ADVICE}")]
     StaleReport,
     #[error(
+        "the report does not list the ranges of the pool's last loss. Save a new one with `farleaf recover --json`"
+    )]
+    OutdatedList,
+    #[error(
+        "the dump is newer than the old data that the recovery has trusted, so the keys outside the lost \
+         ranges are out of date. Restore it into a new pool instead"
+    )]
+    PoolPrecedesDump,
+    #[error(
+        "the dump leaves out ranges that were lost. Use your newest complete dump. {FILL_ADVICE}"
+    )]
+    PartialDump,
+    #[error(
+        "the restore of a complete dump is unfinished. Repeat it, or run `farleaf restore --abandon`"
+    )]
+    UnfinishedRepair,
+    #[error(
         "the loss is accepted, so clients may have deleted keys in these ranges. {FILL_ADVICE}"
     )]
     AlreadyAccepted,
-    #[error("lost ranges of this pool have been filled from a newer dump. {FILL_ADVICE}")]
+    #[error("lost ranges of this pool have been filled from a newer dump. {ABANDON_ADVICE}")]
     OlderDump,
     #[error(
-        "lost ranges of this pool have been filled from a dump, and this file does not tell the age \
-         of its entries. {FILL_ADVICE}"
+        "lost ranges of this pool have been filled from a dump, and one of the two files does not tell \
+         the age of its entries. {ABANDON_ADVICE}"
     )]
     UnknownAge,
     #[error(
@@ -97,22 +114,41 @@ pub enum RestoreRefusal {
 
 const OVERWRITE_ADVICE: &str =
     "To restore the listed ranges anyway, and replace any newer values in them, pass --overwrite";
+const ABANDON_ADVICE: &str =
+    "If this file is the newest complete dump nevertheless, run `farleaf restore --abandon` first";
 const FILL_ADVICE: &str =
     "To store its absent keys anyway, including those that were deleted later, pass --fill-absent";
 
-/// Gives up an interrupted restore, so that the pool can serve the entries that it has stored. Returns whether
-/// there was one.
+/// Gives up an interrupted restore, so that the pool can serve the entries that it has stored. Before a loss is
+/// accepted, it also forgets which dump has filled the lost ranges. Returns whether there was such a restore.
 pub fn abandon_restore(options: &Options) -> Result<bool, AdminError> {
     let mut target = RestoreTarget::connect(options, &RestoreOptions::default())?;
     let old_state = target.history.restore;
     let mut state = RestoreState { phase: RestorePhase::Idle, ..old_state };
-    let (repair, loss_epoch) = (state.get_repair(), target.history.loss_epoch as u32);
-    if repair.owner.is_some() || target.history.has_outdated_repair {
-        let is_complete = repair.is_complete && repair.loss_epoch == loss_epoch;
-        state = state.with_repair(Repair { owner: None, loss_epoch, is_complete, ..repair });
+    let (history, repair) = (&target.history, state.get_repair());
+    let has_repair = history.has_outdated_repair
+        || repair.source_time_ms.is_some() && !history.lost_ranges.is_empty();
+    if repair.owner.is_some() || has_repair {
+        state = state.with_repair(Repair::default().for_loss(history.loss_epoch));
     }
     target.set_state(state)?;
     Ok(state != old_state)
+}
+
+/// Lets new dumps take the names of those from before the loss of `loss_epoch`, unless another has followed.
+pub(super) fn permit_dumps(options: &Options, loss_epoch: u64) {
+    let update_state = || {
+        let mut target = RestoreTarget::connect(options, &RestoreOptions::default())?;
+        let (history, state) = (&target.history, target.history.restore);
+        if history.loss_epoch != loss_epoch || state.phase != RestorePhase::Idle {
+            return Ok(());
+        }
+        let repair = state.get_repair().for_loss(loss_epoch);
+        target.set_state(state.with_repair(Repair { permits_dump: true, ..repair }))
+    };
+    if let Err(error) = update_state() {
+        tracing::warn!(%error, "a dump from before the last recovery still blocks its file name");
+    }
 }
 
 /// The pool that a restore writes to.
@@ -191,6 +227,14 @@ impl RestoreTarget {
         let plan = self.repair.as_ref().expect("the caller has a plan");
         self.sum_over_ranges(&plan.cleared_ranges, async |it, range| it.bulk_delete(range).await)?;
         self.kept_entry_count = self.count_kept_entries()?;
+        if let Some(count @ 1..) =
+            self.kept_entry_count.filter(|_| !self.history.mixed_ranges.is_empty())
+        {
+            tracing::warn!(
+                "{count} entries of the lost ranges keep their values, since the pool cannot tell those that \
+                 have survived from those of an earlier restore"
+            );
+        }
         Ok(())
     }
 
@@ -294,4 +338,23 @@ fn has_client_writes(history: &PoolHistory) -> bool {
 
 fn generate_owner() -> Result<u64, ConnectError> {
     getrandom::u64().map_err(|error| ConnectError::Io(io::Error::from(error)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn a_write_between_the_first_check_and_the_claim_refuses_the_restore() {
+        let cluster = TestCluster::start();
+        let options = cluster.get_options().with_threads(1);
+        let client = crate::blocking::Client::connect(&options).unwrap();
+        let mut target = RestoreTarget::connect(&options, &RestoreOptions::default()).unwrap();
+        client.put("key", "value").unwrap();
+        client.delete("key").unwrap();
+        let result = target.claim_pool();
+        assert!(matches!(result, Err(AdminError::RestoreRefused(RestoreRefusal::PoolWritten))));
+        assert_eq!(read_pool_history(&options).unwrap().restore.phase, RestorePhase::Idle);
+    }
 }

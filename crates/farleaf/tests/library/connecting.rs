@@ -71,7 +71,8 @@ fn an_empty_server_with_the_names_of_two_members_replaces_one_of_them() {
         repoint_name(name, &empty_address);
     }
     let options = Options::new(&names).with_timeout(Duration::from_secs(60));
-    admin::recover_pool(&options, admin::RecoveryOptions { force: true, accept_loss: true })
-        .unwrap();
+    let recovery_options = admin::RecoveryOptions { force: true, accept_loss: true };
+    let directory = tempfile::tempdir().unwrap();
+    admin::recover_pool_with_directory(&options, recovery_options, directory.path()).unwrap();
     assert_eq!(admin::get_status(&options).unwrap().memory_servers.len(), 2);
 }

@@ -215,6 +215,9 @@ fn run_drill(seed: u64) {
     drill.assert_losses_are_errors(&report);
     drill.site.run("recover --accept-loss");
     drill.assert_no_key_precedes_dump(&report);
+    // A scheduled dump would lack the changes that are still to be replayed.
+    let name = format!("{}.dump", drill.dumps.len() - 1);
+    drill.site.expect_refusal(&format!("dump {name}"), "needed for the repair");
 
     let client = drill.site.pool.connect_client();
     for change in &drill.changes_since_dump {
@@ -223,7 +226,7 @@ fn run_drill(seed: u64) {
     client.close();
     drill.site.assert_entries(&drill.model);
 
-    let name = format!("{}.dump", drill.dumps.len() - 1);
+    drill.site.run("dump repaired.dump");
     let old_dump = drill.site.read_file(&name);
     drill.site.run(&format!("dump {name}"));
     let kept_name = format!("{name}.before-loss-{}", report["loss_epoch"]);

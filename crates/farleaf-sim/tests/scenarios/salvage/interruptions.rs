@@ -29,9 +29,13 @@ fn an_interrupted_acceptance_leaves_the_whole_list_to_the_next_recovery() {
                 break;
             }
             cluster.kill_host(host, Crash::Process);
-            let report = run_recovery(&mut cluster, TRUST_OLD_DATA);
+            let report = run_recovery(&mut cluster, if options.force { options } else { FORCE });
             // In its last ballot the acceptance has given up the list.
-            if !options.force && report.entries.is_none() && report.lost_ranges.is_empty() {
+            if !options.force
+                && report.entries.is_none()
+                && report.lost_ranges.is_empty()
+                && report.lost_shards == 0
+            {
                 continue;
             }
             assert!(report.lost_ranges == expected_ranges, "after {verb_count} verbs: {report:?}");
