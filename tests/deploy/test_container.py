@@ -9,10 +9,19 @@ from deployment import wait_until
 
 from cluster import EXECUTABLE, create_environment, start_cluster
 
-PID_NAMESPACE = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"]
+# A background job inherits an ignored SIGINT, which a container does not.
+PID_NAMESPACE = [
+    "env",
+    "--default-signal",
+    "unshare",
+    "--map-root-user",
+    "--pid",
+    "--fork",
+    "--kill-child",
+]
 
 
-@pytest.mark.parametrize("stop_signal", [signal.SIGQUIT, signal.SIGTERM])
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM])
 def test_a_signal_stops_a_delete_in_process_1(stop_signal: signal.Signals) -> None:
     with start_cluster(None) as cluster:
         client = cluster.connect_client()
