@@ -192,7 +192,7 @@ impl Run {
             let injection = fault.inject(&mut self.cluster);
             self.run_for_random_time();
             self.heal_fault(fault, &injection, Restart);
-            self.cluster.wait_for_recovery();
+            self.recovered_epoch = self.cluster.wait_for_recovery().epoch;
         }
         let workers = self.cluster.get_workers();
         self.run_to_random_verb();
@@ -200,6 +200,10 @@ impl Run {
             fault.heal(&fault.inject(&mut self.cluster), &mut self.cluster);
         }
         self.cluster.wait_for_exit(&workers);
+        // A vote can evict the last server after its return. The pool then tolerates no loss until the readmission.
+        if self.get_highest_epoch() > Some(self.recovered_epoch) {
+            self.cluster.wait_for_recovery();
+        }
         self.run_episode(Some(Fault::Upgrade));
         // The episode may have interrupted the command.
         let addresses = self.cluster.engine_options.memory_servers.clone();
@@ -372,10 +376,13 @@ impl Run {
             self.get_eviction_count() > window.eviction_count
         });
         self.cluster.run_for(start + LOCK_RECOVERY_TIME - self.cluster.network.get_time());
+        is_in_window && self.get_highest_epoch() == Some(self.recovered_epoch + 1)
+    }
+
+    fn get_highest_epoch(&self) -> Option<u64> {
         let servers = self.cluster.get_servers().into_iter();
         let memories = servers.filter_map(|server| self.cluster.network.get_memory(server));
-        let epoch = memories.map(|memory| memory.get_info().epoch.0).max();
-        is_in_window && epoch == Some(self.recovered_epoch + 1)
+        memories.map(|memory| memory.get_info().epoch.0).max()
     }
 
     /// Requires that the healed pool frees the locks of ended leases and serves every request.
