@@ -6,7 +6,11 @@
 | --- | --- | --- |
 | A compute server is killed between the start and the confirmation of a snapshot. | A memory server resumed its writes only when all snapshots were confirmed. For the 10 s until that one expired, each later suspension took the full 200 ms. | A snapshot is awaited for 200 ms only. |
 | One member has 150 ms of latency. | All members suspended their writes until that one had answered. | The avoided members start the snapshot first. |
+| 64 workers at 10 ms of latency run such transactions. | Their brief snapshots reached the limit of 24, and a quarter of the `SNAPSHOT CREATE`s were refused. | A creation is repeated four times at the limit. |
+| A firewall drops the idle connection for snapshots (found by reading, and shown with a proxy, which no test has). | Its call had no timeout, so the worker created no further snapshot. | The connections are opened again after about 1 s. |
 
 **Cost.** With an avoided member, a creation takes one more round trip to the prompt ones. A transaction that needs a snapshot still waits for four round trips to that member.
 
-**Tests.** `a_snapshot_whose_creator_has_failed_prolongs_no_later_suspension` and `a_new_snapshot_suspends_no_prompt_member_while_it_waits_for_a_delayed_one`.
+**What stays open,** each with an expected failure in `read_only_batches.rs`. Such a transaction waits for a slow member that has none of its keys, since the descent in a snapshot can need any member. It also times out while all 32 snapshots are kept, which one RESP client can do in a pool below format level 5.
+
+**Tests.** `a_creation_at_the_limit_succeeds_if_a_brief_snapshot_ends`, `a_snapshot_whose_creator_has_failed_prolongs_no_later_suspension` and `a_new_snapshot_suspends_no_prompt_member_while_it_waits_for_a_delayed_one`.

@@ -14,6 +14,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::OnceLock;
 use std::task::Poll;
+use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, Refusal, SnapshotPriority};
 use farleaf_fabric::{FormatLevel, Link, ReplyData, SeededBug, SnapshotId};
@@ -22,6 +23,9 @@ use futures::future::join_all;
 
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::session::{Session, wait_for_reply};
+
+/// A member that is silent on all of its links is evicted within this time.
+const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a snapshot cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -103,11 +107,11 @@ impl Session {
             (SnapshotId(self.fabric.generate_random()), self.open_snapshot_links(links));
         let was_degraded = !self.is_fully_writable();
         // No write waits for a handshake, or for a member that is silent already.
-        call_members(&links, |_| Call::ReleaseSnapshot { snapshot }).await?;
+        self.call_snapshot_links(&links, |_| Call::ReleaseSnapshot { snapshot }).await?;
         let result = self.run_snapshot_steps(snapshot, priority, &links).await;
         if result.is_err() {
             self.fabric.count_event("snapshot_attempt_failed");
-            _ = call_members(&links, |_| Call::ReleaseSnapshot { snapshot }).await;
+            _ = self.call_snapshot_links(&links, |_| Call::ReleaseSnapshot { snapshot }).await;
         }
         let configuration = Configuration::clone(&self.lease.configuration);
         result.map(|()| PoolSnapshot {
@@ -116,6 +120,23 @@ impl Session {
             was_degraded,
             end: OnceLock::new(),
         })
+    }
+
+    /// As [`call_members`], but it closes `links` if one stays silent. They carry no heartbeats, so nothing else would
+    /// notice that a firewall has dropped one.
+    async fn call_snapshot_links(
+        &self,
+        links: &[Rc<Link>],
+        create_call: impl Fn(usize) -> Call,
+    ) -> Result<(), CreationFailure> {
+        let timeout = MIN_CALL_TIMEOUT + self.get_overdue_time();
+        self.fabric
+            .run_with_timeout(timeout, call_members(links, create_call))
+            .await
+            .unwrap_or_else(|| {
+                links.iter().for_each(|link| link.close());
+                Err(CreationFailure::Transient)
+            })
     }
 
     fn open_snapshot_links(&self, links: &SnapshotLinks) -> Vec<Rc<Link>> {
@@ -160,9 +181,9 @@ impl Session {
                 (0..links.len()).partition(|&member| self.avoidance.is_member_avoided(member));
             for members in [avoided, prompt] {
                 let stage = Vec::from_iter(members.iter().map(|&member| links[member].clone()));
-                call_members(&stage, |index| create_start(members[index])).await?;
+                self.call_snapshot_links(&stage, |index| create_start(members[index])).await?;
             }
-            call_members(links, create_confirmation).await?;
+            self.call_snapshot_links(links, create_confirmation).await?;
         }
         // These links prove that the others have reached the same processes.
         let pings = join_all(self.list_links().map(|link| wait_for_reply(link.ping())));

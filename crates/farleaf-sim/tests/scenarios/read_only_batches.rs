@@ -9,7 +9,7 @@ use farleaf_fabric::control::{MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS};
 use farleaf_membership::force_drain_server;
 use farleaf_pool::layout::{GROUP_NODES, NodeId};
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, HostId, RequiredEvent, ServerId};
+use farleaf_sim::{Cluster, HostId, RequiredEvent, ServerFault, ServerId};
 use farleaf_tree::{BatchOutcome, Bytes, MAX_VALUE_BYTES, Request, Response, WriteBatch};
 
 use crate::avoidance::read_configuration;
@@ -230,4 +230,59 @@ fn count_uncopied_groups(seeded_bug: Option<SeededBug>) -> [usize; 2] {
 fn a_batch_of_reads_stores_no_token_in_a_group_that_awaits_its_copy() {
     assert!(matches!(count_uncopied_groups(None), [(1..), 0]));
     assert!(count_uncopied_groups(Some(SeededBug("watch-uncopied-group")))[1] > 0);
+}
+
+#[test]
+fn a_creation_at_the_limit_succeeds_if_a_brief_snapshot_ends() {
+    let (mut cluster, worker) = create_cluster(1, None);
+    let other = cluster.connect_worker();
+    let mut kept = execute_all(&mut cluster, other, vec![Request::CreateSnapshot; MAX_SNAPSHOTS]);
+    let tag = cluster.submit(worker, Request::CreateSnapshot);
+    cluster.wait_until(|cluster| cluster.network.get_event_count("snapshot_attempt_failed") > 0);
+    kept.pop();
+    cluster.network.wake_host(other);
+    cluster.wait_for_completion(tag).result.unwrap();
+}
+
+/// Returns how long a batch of reads takes beside a writer of its leaf, or `None` if it fails.
+fn time_contended_batch(cluster: &mut Cluster, writer: HostId, reader: HostId) -> Option<Duration> {
+    let (keys, started_at) = ([0, 1].map(create_key), cluster.network.get_time());
+    let tag = cluster.submit(reader, create_read_batch(&keys));
+    for round in 0.. {
+        let puts = (2..6).map(|index| create_put(&create_key(index), &create_value(round)));
+        execute_all(cluster, writer, puts);
+        if !cluster.is_pending(tag) {
+            break;
+        }
+    }
+    let result = cluster.wait_for_completion(tag).result;
+    result.ok().map(|_| cluster.network.get_time() - started_at)
+}
+
+/// Below format level 5, RESP clients can keep that many too.
+#[test]
+#[should_panic(expected = "known issue: a batch of reads needs a free snapshot")]
+fn a_batch_of_reads_succeeds_beside_a_writer_while_all_snapshots_are_kept() {
+    let mut options = create_options(None, 16);
+    options.engine.timeout = Duration::from_millis(200);
+    let mut cluster = Cluster::new(1, options);
+    let [writer, reader] = [(); 2].map(|()| cluster.connect_worker());
+    let _kept = execute_all(&mut cluster, reader, vec![Request::CreateSnapshot; MAX_SNAPSHOTS]);
+    let duration = time_contended_batch(&mut cluster, writer, reader);
+    assert!(duration.is_some(), "known issue: a batch of reads needs a free snapshot");
+}
+
+/// Two of the four members have no copy of the leaf.
+#[test]
+#[should_panic(expected = "known issue: a batch of reads waits for every member")]
+fn a_batch_of_reads_beside_a_writer_waits_for_no_delayed_member_without_its_keys() {
+    let is_prompt = |index| {
+        let (mut cluster, writer) = create_cluster(1, None);
+        let reader = cluster.connect_worker();
+        time_contended_batch(&mut cluster, writer, reader).unwrap();
+        ServerFault::Delay.inject(&mut cluster.network, ServerId(index));
+        time_contended_batch(&mut cluster, writer, reader)
+            .is_some_and(|it| it < Duration::from_millis(20))
+    };
+    assert!((0..4).any(is_prompt), "known issue: a batch of reads waits for every member");
 }

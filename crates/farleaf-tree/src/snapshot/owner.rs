@@ -18,6 +18,8 @@ use crate::request::{Cause, Error, Response, SnapshotEnd, SnapshotHandle};
 const RENEWAL_INTERVAL: Duration = SNAPSHOT_TIMEOUT.checked_div(10).unwrap();
 /// Each attempt suspends all writes, so a failed one is followed by a random pause of up to this multiple of its time.
 const MAX_PAUSE_FACTOR: f64 = 8.0;
+/// A creation is repeated after this many refusals at the limit, since the snapshots of batches last only briefly.
+const MAX_REFUSAL_COUNT: usize = 4;
 
 pub(crate) struct SnapshotOwner {
     context: Rc<Context>,
@@ -78,10 +80,14 @@ impl SnapshotOwner {
         priority: SnapshotPriority,
     ) -> Result<PoolSnapshot, Error> {
         let _lock = self.creation_lock.acquire(1).await;
+        let mut refusal_count = 0;
         while self.worker.pending.is_pending(id) {
             let started_at = self.fabric.get_time();
             match self.session.create_snapshot(&self.links, priority).await {
                 Ok(snapshot) => return Ok(snapshot),
+                Err(CreationFailure::LimitReached) if refusal_count < MAX_REFUSAL_COUNT => {
+                    refusal_count += 1
+                }
                 Err(CreationFailure::LimitReached) => {
                     return Err(Error::NotApplied(Cause::TooManySnapshots));
                 }
