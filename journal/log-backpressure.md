@@ -28,7 +28,10 @@ Three details came from thinking the loop through:
 - 16 MiB of unsynced records take 670 ms at 25 MB/s, which is silence without any full ring. That limit now follows the measured disk, and long syncs of large blocks lower the rate too.
 
 The first version had a gap: if only the writes of a checkpoint hung, the log went on, the rate fell towards 1 KiB/s, and the server held back the whole pool without ever being evicted.
-The log writer now stops while the writers are limited and the checkpoint has written nothing for 10 s.
+The log writer now stops while the writers are limited and the checkpoint has written nothing for 3 s. An independent, model-run test found the same gap.
+
+Writers that follow no rate, such as a range delete, drove the rate to its minimum and so starved those that do. The workers now keep 1 MiB/s among them, and queue with the others at the second limit.
+The least limit on unsynced records was first 2 MiB, which a simulated disk of 4 MB/s needed 500 ms for. It is now 512 KiB. The measurements below precede these three changes.
 
 ## Measurements
 
@@ -63,5 +66,5 @@ No worker was throttled in the first four rows, which the processor limited. The
 - One member with a lagging disk slows all writes of the pool, also those to other members.
 - During a checkpoint the writers get about two thirds of the sustainable rate, and between two checkpoints more.
 - A checkpoint is paced to end at 75% of the ring instead of 80%.
-- A disk whose syncs take over 75 ms gets 2 MiB per sync instead of 16 MiB.
+- A disk whose syncs take over 75 ms can get as little as 512 KiB per sync instead of 16 MiB.
 - Range deletes, merges and repairs do not follow the rate. Only the second limit holds them back.

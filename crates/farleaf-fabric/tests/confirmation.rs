@@ -7,7 +7,7 @@ use std::task::{Context, Waker};
 use farleaf_fabric::control::{Answer, Call, LogPosition};
 use farleaf_fabric::wire::{
     LogTrailer, MAX_LOG_POSITIONS, ReplyHeader, ReplyStatus, RequestHeader, decode_log_positions,
-    encode_notice,
+    encode_notice, encode_rate_notice,
 };
 use farleaf_fabric::{Address, Fabric, Link, LinkError, Region, StartId, Ticket};
 use futures::FutureExt;
@@ -146,4 +146,15 @@ fn a_worker_keeps_the_positions_that_it_has_raised_last() {
     }
     assert_eq!([0, 1, 999].map(|it| fabric.get_log_position(StartId(it))), [999, 0, 1]);
     assert_eq!(send_positions(&fabric.connect("server")).len(), MAX_LOG_POSITIONS);
+}
+
+#[test]
+fn a_write_rate_is_at_least_the_share_of_one_worker_in_the_minimum_of_the_pool() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    fabric.set_load(0, 16);
+    for (announced, expected) in [(1 << 20, Some(1 << 20)), (1 << 10, Some(64 << 10)), (0, None)] {
+        link.deliver_reply(encode_rate_notice(0, announced).to_vec());
+        assert_eq!(link.get_write_rate(), expected);
+    }
 }

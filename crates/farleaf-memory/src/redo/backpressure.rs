@@ -20,10 +20,10 @@ const MAX_HALVINGS: f64 = 20.0;
 /// The records that are not durable may take the disk this long, since a control call waits for all of them.
 /// It is well below the silence after which a worker suspects a server.
 const MAX_SYNC_BACKLOG: Duration = Duration::from_millis(150);
-const MIN_UNSYNCED_BYTES: u64 = 2 << 20;
+const MIN_UNSYNCED_BYTES: u64 = 512 << 10;
 const MAX_UNSYNCED_BYTES: u64 = 16 << 20;
 /// A block of at least this size and sync time shows that records arrive faster than the disk writes them.
-const SATURATED_BLOCK_BYTES: u64 = 1 << 20;
+const SATURATED_BLOCK_BYTES: u64 = MIN_UNSYNCED_BYTES;
 const SATURATED_SYNC_TIME: Duration = Duration::from_millis(50);
 /// The write rate halves in this time while the disk is saturated, and otherwise doubles in twice this time.
 const HALVING_TIME: Duration = Duration::from_millis(100);
@@ -161,6 +161,7 @@ mod tests {
         for writer_count in [1, 30, 1000] {
             let (mut backpressure, mut used_bytes) =
                 (Backpressure::new(RING_BYTES), RING_BYTES / 2);
+            backpressure.record_block(1 << 20, Duration::from_millis(1));
             backpressure.start_checkpoint(used_bytes);
             for step in 0..STEP_COUNT {
                 backpressure.record_progress(f64::from(step) / f64::from(STEP_COUNT));

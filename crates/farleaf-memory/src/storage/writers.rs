@@ -26,7 +26,7 @@ const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
 /// After this time without a record, the log writer seals the log and notices a stop.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A checkpoint that has written no batch for this time has stalled.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 10_000 });
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 3000 });
 const NO_PANIC: &str = "no thread panics with the state of the writers";
 
 type PathCheck<'a> = &'a dyn Fn() -> io::Result<()>;
