@@ -30,8 +30,11 @@ Three details came from thinking the loop through:
 The first version had a gap: if only the writes of a checkpoint hung, the log went on, the rate fell towards 1 KiB/s, and the server held back the whole pool without ever being evicted.
 The log writer now stops while the writers are limited and the checkpoint has written nothing for 3 s. An independent, model-run test found the same gap.
 
-Writers that follow no rate, such as a range delete, drove the rate to its minimum and so starved those that do. The workers now keep 1 MiB/s among them, and queue with the others at the second limit.
-The least limit on unsynced records was first 2 MiB, which a simulated disk of 4 MB/s needed 500 ms for. It is now 512 KiB. The measurements below precede these three changes.
+Writers that follow no rate, such as a range delete, drove the rate to its minimum and so starved those that do. The workers now keep 1 MiB/s among them, and queue with the others at the second limit. Lookups then still took up to 0.54 s beside a range delete, so those follow the rate too.
+The least limit on unsynced records was first 2 MiB, which a simulated disk of 4 MB/s needed 500 ms for. It is now 256 KiB, and 100 ms of the disk.
+
+Workers still suspected such a server in 7 of 24 seeds, so that was not the main cause. A waiting frame was released when the log made room, lost that room to another connection, and waited again without a notice. It now
+gets one. In 2 of 32 seeds a suspicion remained, because the test made a disk slow at once: the limit that the fast disk had earned permits one long sync. The measurements below precede these changes.
 
 ## Measurements
 
@@ -66,5 +69,5 @@ No worker was throttled in the first four rows, which the processor limited. The
 - One member with a lagging disk slows all writes of the pool, also those to other members.
 - During a checkpoint the writers get about two thirds of the sustainable rate, and between two checkpoints more.
 - A checkpoint is paced to end at 75% of the ring instead of 80%.
-- A disk whose syncs take over 75 ms can get as little as 512 KiB per sync instead of 16 MiB.
-- Range deletes, merges and repairs do not follow the rate. Only the second limit holds them back.
+- A disk whose syncs take over 50 ms can get as little as 256 KiB per sync instead of 16 MiB.
+- Merges and repairs do not follow the rate. Only the second limit holds them back.

@@ -18,12 +18,12 @@ const THROTTLED_SHARE: f64 = 0.2;
 const MAX_WRITE_RATE: u32 = 1 << 30;
 const MAX_HALVINGS: f64 = 20.0;
 /// The records that are not durable may take the disk this long, since a control call waits for all of them.
-/// It is well below the silence after which a worker suspects a server.
-const MAX_SYNC_BACKLOG: Duration = Duration::from_millis(150);
-const MIN_UNSYNCED_BYTES: u64 = 512 << 10;
+/// With one more frame, it stays below the 200 ms of silence after which a worker suspects a server.
+const MAX_SYNC_BACKLOG: Duration = Duration::from_millis(100);
+const MIN_UNSYNCED_BYTES: u64 = 256 << 10;
 const MAX_UNSYNCED_BYTES: u64 = 16 << 20;
 /// A block of at least this size and sync time shows that records arrive faster than the disk writes them.
-const SATURATED_BLOCK_BYTES: u64 = MIN_UNSYNCED_BYTES;
+const SATURATED_BLOCK_BYTES: u64 = 512 << 10;
 const SATURATED_SYNC_TIME: Duration = Duration::from_millis(50);
 /// The write rate halves in this time while the disk is saturated, and otherwise doubles in twice this time.
 const HALVING_TIME: Duration = Duration::from_millis(100);
@@ -198,7 +198,7 @@ mod tests {
         };
         let (fast, slow) = (write_blocks(500e6), write_blocks(20e6));
         assert_eq!((fast.write_limit, fast.write_rate), (MAX_UNSYNCED_BYTES, 0));
-        assert!((2_900_000..3_100_000).contains(&slow.write_limit), "{slow:?}");
+        assert!((1_900_000..2_100_000).contains(&slow.write_limit), "{slow:?}");
         assert!((1..1 << 20).contains(&slow.write_rate), "{slow:?}");
         backpressure.record_idle_time(Duration::from_secs(4));
         assert_eq!(backpressure.compute_limits(0, 0).write_rate, 0);

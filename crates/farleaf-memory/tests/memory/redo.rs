@@ -13,8 +13,8 @@ use farleaf_fabric::wire::{
 };
 use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, SeededBug, StartId, Timestamp};
 use farleaf_memory::{
-    Connection, Execution, Memory, MemoryOptions, PAGE_BYTES, RedoLog, Replay, Request, Server,
-    ServerOptions, Step,
+    Connection, Execution, LogLimits, Memory, MemoryOptions, PAGE_BYTES, RedoLog, Replay, Request,
+    Server, ServerOptions, Step,
 };
 use fastrand::Rng;
 
@@ -428,4 +428,36 @@ fn check_order_of_increments(seeded_bug: Option<SeededBug>) -> bool {
         replay.apply_block(position, &block[..first_end + count * RECORD_BYTES]).unwrap();
         next.get_words(locate_data(0), 8).unwrap()[0].load(Relaxed) == count as u64
     })
+}
+
+#[test]
+fn reads_and_control_calls_pass_the_write_limit_and_a_write_that_loses_its_turn_gets_a_notice() {
+    let server = Server::start(ServerOptions {
+        thread_count: 1,
+        ..ServerOptions::new("127.0.0.1:0", CAPACITY_BYTES)
+    })
+    .unwrap();
+    let log = server.get_memory().start_log();
+    let mut writers = [1, 2].map(|id| TcpClient::connect(&server).with_lease(id));
+    let set_write_limit = |write_limit| {
+        log.confirm_with_limits(
+            0,
+            LogLimits { position_limit: u64::MAX, write_limit, write_rate: 0 },
+        )
+    };
+    set_write_limit(0);
+    for (writer, offset) in writers.iter_mut().zip([0, 4096]) {
+        writer.0.write_all(&encode_verbs(&[create_write(locate_data(offset))])).unwrap();
+    }
+    let mut reader = TcpClient::connect(&server).with_lease(3);
+    reader
+        .0
+        .write_all(&encode_verbs(&[Verb::Read { address: locate_data(0), length: 8 }]))
+        .unwrap();
+    assert_eq!(reader.receive_reply()[ReplyHeader::BYTES..][..8], [0; 8]);
+
+    std::thread::sleep(Duration::from_millis(100));
+    set_write_limit(log.get_end_position() + 1);
+    let is_notice = writers.each_mut().map(|writer| writer.receive_reply() == encode_notice(0));
+    assert!(is_notice.contains(&true));
 }

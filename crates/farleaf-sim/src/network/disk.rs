@@ -208,6 +208,9 @@ impl Network {
     }
 
     pub(super) fn finish_sync(&mut self, id: ServerId) {
+        // Other frames can take the new room first.
+        let mut blocked_pipes = self.find_pipes(|pipe| pipe.server == id);
+        blocked_pipes.retain(|&index| self.has_blocked_frame(index));
         let server = &mut self.servers[id.0];
         server.is_syncing = false;
         let (Some(disk), Some(memory)) = (&mut server.disk, &server.memory) else { return };
@@ -228,7 +231,7 @@ impl Network {
             disk.advance_checkpoint(memory, batch_page_count, self.options.min_checkpoint_time);
             disk.confirm_position(log, log.get_durable_position());
             for index in self.find_pipes(|pipe| pipe.server == id) {
-                let is_waiting = self.has_blocked_frame(index)
+                let is_waiting = blocked_pipes.contains(&index)
                     && !self.is_cut(self.pipes[index].host, id, Direction::Requests);
                 let (now, mut notice) = (self.get_server_time(id), Vec::new());
                 match &mut self.pipes[index].connection {

@@ -24,14 +24,17 @@ fn create_write(index: u64, random: &mut Rng) -> Request {
     create_put(&create_key(index), &value)
 }
 
-/// Returns a loaded pool of four servers, and its workers. The disks are still unlimited.
-fn create_pool(worker_count: usize, seeded_bug: Option<SeededBug>) -> (Cluster, Vec<HostId>) {
+/// Returns a loaded pool of four servers, and four workers. The first `slow_count` disks are limited.
+fn create_pool(slow_count: usize, seeded_bug: Option<SeededBug>) -> (Cluster, Vec<HostId>) {
     let mut options = create_options(None, 32);
     (options.network.disk, options.network.seeded_bug) = (Some(DISK), seeded_bug);
     options.network.memory.scratch_slot_bytes = 2 << 20;
     (options.server_count, options.network.batches_frames) = (4, true);
     let (mut cluster, mut random) = (Cluster::new(1, options), Rng::with_seed(1));
-    let workers = cluster.connect_workers(worker_count);
+    for server in cluster.get_servers().into_iter().take(slow_count) {
+        cluster.network.set_disk_bandwidth(server, Some(DISK_BYTES_PER_SECOND));
+    }
+    let workers = cluster.connect_workers(4);
     for first in (0..KEY_COUNT).step_by(500) {
         let writes = (first..first + 500).map(|index| create_write(index, &mut random));
         execute_all(&mut cluster, workers[0], writes);
@@ -88,7 +91,7 @@ fn count_alarms(cluster: &Cluster) -> u64 {
 }
 
 fn overload_disks(seeded_bug: Option<SeededBug>) -> (Cluster, Report) {
-    let (mut cluster, workers) = create_pool(4, seeded_bug);
+    let (mut cluster, workers) = create_pool(0, seeded_bug);
     for server in cluster.get_servers() {
         cluster.network.set_disk_bandwidth(server, Some(DISK_BYTES_PER_SECOND));
     }
@@ -113,17 +116,40 @@ fn writers_that_fill_the_log_at_full_speed_silence_healthy_servers() {
     assert!(count_alarms(&cluster) > 0 && report.longest_lookup > Duration::from_millis(500));
 }
 
+#[test]
+fn a_range_delete_follows_the_rate_of_the_disks() {
+    let mut options = create_options(Some(8), 32);
+    options.network.disk = Some(DISK);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_workers(8)[0];
+    load_entries(&mut cluster, worker, 0..KEY_COUNT);
+    cluster.network.options.min_checkpoint_time = Duration::from_millis(2500);
+    let delete = cluster.submit(worker, Request::DeleteRange(create_range(0..KEY_COUNT)));
+    let mut longest_lookup = Duration::ZERO;
+    for index in (0..KEY_COUNT).step_by(97).cycle() {
+        let started_at = cluster.network.get_time();
+        get_value(&mut cluster, worker, &create_key(index));
+        longest_lookup = longest_lookup.max(cluster.network.get_time() - started_at);
+        if !cluster.is_pending(delete) {
+            break;
+        }
+        cluster.run_for(Duration::from_millis(5));
+    }
+    cluster.wait_for_completion(delete).result.unwrap();
+    assert!(cluster.network.get_event_count("writes_throttled") > 0);
+    assert!(longest_lookup < Duration::from_millis(20), "{longest_lookup:?}");
+}
+
 /// One server is lost, and returns empty. The copies to the survivors or to that server exceed their disks.
 /// Returns the alarms since the loss was detected, and the report of a light load.
 fn replace_server(
     has_slow_survivors: bool,
     seeded_bug: Option<SeededBug>,
 ) -> (Cluster, u64, Report) {
-    let (mut cluster, workers) = create_pool(4, seeded_bug);
+    let (mut cluster, workers) = create_pool(if has_slow_survivors { 4 } else { 0 }, seeded_bug);
     let servers = cluster.get_servers();
-    for &server in if has_slow_survivors { &servers[..] } else { &servers[..1] } {
-        cluster.network.set_disk_bandwidth(server, Some(DISK_BYTES_PER_SECOND));
-    }
+    cluster.network.set_disk_bandwidth(servers[0], Some(DISK_BYTES_PER_SECOND));
     cluster.network.kill_server(servers[0]);
     cluster.run_for(Duration::from_millis(100));
     assert!(cluster.network.get_event_count("eviction_chosen") > 0);

@@ -185,6 +185,7 @@ impl RangeDeleter {
             if is_partial && self.check_keys_absent(pointer, low, high).await {
                 return Ok(Deletion::default());
             }
+            self.structure.admission.wait_for_leaf_credit().await;
             if !is_partial && walk.can_skip() {
                 guard = self.try_lock_leaf(pointer, Probe::below(high)).await;
                 if guard.is_none() {
