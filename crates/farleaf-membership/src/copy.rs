@@ -11,6 +11,7 @@
 //!
 //! A [mirror](Mirror) is filled from the backup, while that takes writes.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -30,6 +31,8 @@ use super::lease_tables::LeaseTables;
 use super::metadata::{read_word, wait_for_verb};
 
 pub(super) const CHUNK_NODES: usize = 64;
+/// The copiers of all mirrors share the link of one target, and each takes it for silent until it has answered a frame.
+const MIRROR_FRAME_NODES: usize = 16;
 pub(super) const LOCK_WORDS_BYTES: usize = GROUP_NODES as usize * WORD_BYTES;
 /// Tells a group marker from a lease id.
 const MARKER_BIT: u64 = 1 << 63;
@@ -223,7 +226,10 @@ impl GroupCopy<'_> {
         if has_lock_words && fabric.has_bug(SeededBug("zero-lock-words-first")) {
             zero_lock_words();
         }
-        post_copies(self.lease, self.get_source(), &[target], &nodes).await?;
+        match matches!(purpose, Purpose::Mirror(_)) {
+            true => post_mirror_copies(self.lease, self.get_source(), target, &nodes).await?,
+            false => post_copies(self.lease, self.get_source(), &[target], &nodes).await?,
+        }
         // Until the nodes are copied, the lock words of a returning member tell which of them may have diverged.
         if has_lock_words {
             zero_lock_words();
@@ -338,6 +344,31 @@ pub(super) async fn post_copies(
         for &target in targets {
             let address = lease.configuration.geometry.locate_image(target.extent, chunk[0]);
             get_link(lease, target).write(address, &images);
+        }
+        Ok(())
+    };
+    try_join_all(split_chunks(nodes).map(copy_chunk)).await.map(drop)
+}
+
+/// As [`post_copies`], in frames of [`MIRROR_FRAME_NODES`].
+async fn post_mirror_copies(
+    lease: &Lease,
+    source: Replica,
+    target: Replica,
+    nodes: &[NodeId],
+) -> Result<(), JoinError> {
+    let (link, posted_count) = (get_link(lease, target), Cell::new(0));
+    let copy_chunk = async |chunk: &[NodeId]| {
+        let images = read_nodes(lease, source, chunk).await?;
+        for (run, images) in
+            chunk.chunks(MIRROR_FRAME_NODES).zip(images.chunks(MIRROR_FRAME_NODES * NODE_BYTES))
+        {
+            if posted_count.get() + run.len() > MIRROR_FRAME_NODES {
+                link.start_frame();
+                posted_count.set(0);
+            }
+            posted_count.update(|count| count + run.len());
+            link.write(lease.configuration.geometry.locate_image(target.extent, run[0]), images);
         }
         Ok(())
     };
