@@ -10,6 +10,6 @@
 
 **What failed.** We first suspected the early catch-up, which was the newest change, and then the shortcut that frees a lock without a commit mark. But 0.5.0 wrote those marks too, and a kill of its compute server amid overwrites of 66 leaves left no difference. 40 runs of the test with kills after 0, 2 and 150 ms showed nothing. The window lies between the store and the raise, about 10 ms after the log line, which a busy machine reaches by delaying the kill. With kills after 10 to 30 ms, and a lease that delayed the installation by 1 s, 2 of 16 runs failed: those two that had stopped in the epoch of the moves with unsettled claims.
 
-**Test.** The same test no longer accepts the finding, and requires that the first session is in the epoch of the chosen change or later. That failed at once without the fix.
+**Test.** The same test no longer accepts the finding, and requires that the first session is in the epoch of the chosen change or later. That failed at once without the fix. One of the two saved data directories had 2 and 8 differing nodes in two more runs without the fix, and none in two with it.
 
 **Cost.** None after the first epoch of this release.

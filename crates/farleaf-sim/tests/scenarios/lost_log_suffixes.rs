@@ -308,34 +308,62 @@ fn a_dropped_write_whose_backup_is_lost_is_detected() {
     assert!(value != b"old", "known issue: the loss of the backup hides a dropped write");
 }
 
-/// A zone fails. Its primary loses the last step of a commit, of which only the other server of that zone knows.
-#[test]
-fn the_return_of_a_witness_from_the_same_zone_does_not_stop_the_pool() {
+/// A primary loses the last step of a commit, of which only one other server knows. Both are evicted, and return in
+/// that order. Returns the cluster after that.
+fn restart_primary_and_witness(is_same_zone: bool) -> Cluster {
     let mut options = create_options(None, 4);
     options.network.disk = Some(DiskOptions { sync_time: SYNC_TIME, log_bytes: 1 << 20 });
     (options.server_count, options.network.zone_count) = (6, 3);
     let mut cluster = Cluster::new(1, options);
-    let ([primary, _], _) = locate_first_shard(&mut cluster, ROOT);
-    let (witness, writer) = (ServerId((primary.0 + 3) % 6), cluster.connect_worker());
+    let ([primary, backup], _) = locate_first_shard(&mut cluster, ROOT);
+    let witness = ServerId(((if is_same_zone { primary } else { backup }).0 + 3) % 6);
+    let writer = cluster.connect_worker();
     cluster.execute(writer, create_put(b"key", b"old")).unwrap();
     cluster.run_for(Duration::from_secs(1));
     let snapshot = copy_disk_before_acknowledgement(&mut cluster, writer, primary, b"new");
-    let cuts = cluster.list_zone_cuts(0, None).into_iter().filter(|it| it.host == Some(writer));
-    assert_eq!(primary.0 % 3, 0, "the writer is in the first zone");
-    cuts.for_each(|cut| {
-        cluster.network.add_cut(Cut { direction: Some(Direction::Requests), ..cut })
-    });
+    for server in cluster.get_servers().into_iter().filter(|it| ![primary, witness].contains(it)) {
+        let direction = Some(Direction::Requests);
+        cluster.network.add_cut(Cut { host: Some(writer), server: Some(server), direction });
+    }
     cluster.run_for(Duration::from_millis(220));
     cluster.kill_host(writer, Crash::Machine);
-    let image = cluster.network.stop_server(witness);
     cluster.network.kill_server(primary);
+    if !is_same_zone {
+        let worker = cluster.connect_worker();
+        cluster.run_for(Duration::from_secs(5));
+        cluster.close_worker(worker);
+        cluster.wait_for_exit(&[worker]);
+    }
+    let image = cluster.network.stop_server(witness);
     let reader = cluster.connect_worker();
+    assert_eq!(get_value(&mut cluster, reader, b"key").unwrap()[..], b"new"[..]);
     for (server, image) in [(primary, snapshot), (witness, image)] {
         cluster.run_for(Duration::from_secs(10));
         cluster.network.resume_server(server, image.as_ref());
     }
     RequiredEvent::new("shard_caught_up").observe_network(&cluster.network);
+    cluster.run_for(Duration::from_secs(10));
+    cluster
+}
+
+#[test]
+fn the_return_of_a_witness_from_the_same_zone_does_not_stop_the_pool() {
+    let mut cluster = restart_primary_and_witness(true);
     assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 6);
+    let reader = cluster.get_workers()[0];
     assert_eq!(get_value(&mut cluster, reader, b"key").unwrap()[..], b"new"[..]);
     cluster.finish();
+}
+
+/// journal/bug-returning-server-stops-pool.md
+#[test]
+#[should_panic(
+    expected = "known issue: a witness from another zone stops a pool that has every write"
+)]
+fn the_return_of_a_witness_from_another_zone_does_not_stop_the_pool() {
+    let is_stopped = restart_primary_and_witness(false).get_status().unwrap().is_stopped;
+    assert!(
+        !is_stopped,
+        "known issue: a witness from another zone stops a pool that has every write"
+    );
 }
