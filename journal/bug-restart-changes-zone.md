@@ -10,6 +10,8 @@
 
 **Options.** Always recording the reported name fails for a renamed rack. Always keeping the record fails for a server that has really moved into another rack of the pool, which was safe before. Refusing every difference makes a rename impossible, since `apply-zones` needs all members. So only the ambiguous case is refused. An empty server without `--zone`, or with an unknown name, still gets the recorded zone of its address: a pool with `--no-save` could not otherwise rename or remove its zones. A zone in each successor would have changed the format of proposals.
 
+**What failed.** An independent, model-run test of the fix lost data in two more ways. Servers of two zones that had moved into one new rack caught up in one change, since each was checked against the members only. Now only servers of one recorded zone share a change, and the successors of a recovery are checked against each other. And at level 4 an evicted server kept the old name of its renamed zone, so `apply-zones` refuses there.
+
 **Cost.** A server that takes the name of another zone is out until `apply-zones` runs, and is then copied whole. A recovery cannot use a spare in a zone that no member has. The stored formats are unchanged. The previous release must compute the same configurations, so two parts need format level 5: the renaming of the zones of evicted servers, and a spare in another zone than that of a missing member.
 
-**Tests.** The last tests of `membership/zones.rs`, from `a_server_that_returns_with_a_new_zone_name_keeps_its_zone` to `a_recovery_gives_a_spare_the_zone_that_it_reports`.
+**Tests.** The last tests of `membership/zones.rs`, from `a_server_that_returns_with_a_new_zone_name_keeps_its_zone` to `a_recovery_gives_a_spare_the_zone_that_it_reports`, and the three after `MOVED_SERVERS`.

@@ -79,7 +79,12 @@ impl CatchUps {
         let Change::CatchUp { servers, adds_shards } = &change else { return change };
         self.0.borrow_mut().extend_from_slice(servers);
         lease.fabric.sleep(JOIN_TIME + PROBE_ROUND_TRIPS * lease.fabric.get_round_trip()).await;
-        let servers = self.0.borrow();
+        // The zone of each server was checked against the members only, so two zones do not return in one change.
+        let get_zone = |server: &(String, Incarnation)| {
+            lease.configuration.find_stale_member(server.1).and_then(|it| it.member.zone)
+        };
+        let (zone, mut servers) = (get_zone(&servers[0]), self.0.borrow().clone());
+        servers.retain(|server| get_zone(server) == zone);
         let create_change = |count| Change::CatchUp {
             servers: servers[..count].to_vec(),
             adds_shards: *adds_shards,

@@ -1,6 +1,7 @@
 //! Finds the empty servers that replace the missing members in a recovery.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use farleaf_fabric::{Epoch, FormatLevel, Zone};
 use futures::future::join_all;
@@ -13,6 +14,9 @@ use super::error::{ChangeError, JoinError};
 use super::lease::PartialLease;
 use super::metadata::Proposal;
 
+/// By reported name: the zone of the successors that have it.
+type ChosenZones = RefCell<BTreeMap<Zone, Option<Zone>>>;
+
 impl PartialLease {
     /// Returns the result of `create_change` for the restarted servers at the addresses of the members
     /// with `errors`. While the lost shards have no room, it adds the empty servers at evicted
@@ -24,11 +28,12 @@ impl PartialLease {
         create_change: impl Fn(Vec<Successor>) -> Change,
     ) -> Result<Change, ChangeError> {
         let (configuration, missing) = (&self.configuration, self.list_missing());
+        let zones = ChosenZones::default();
         // The empty server may run at an address that another server has left. It still gets that of the
         // missing member, so that both stay in the configuration until a relocation.
         let claims = missing.iter().filter_map(|&member| match &errors[member] {
             Some(JoinError::Restarted { address, .. }) => {
-                Some(self.claim_successor(member, address))
+                Some(self.claim_successor(member, address, &zones))
             }
             _ => None,
         });
@@ -47,23 +52,34 @@ impl PartialLease {
             }
             let Err(error) = configuration.apply(&change) else { return Ok(change) };
             let address = spare_addresses.next().filter(|_| successors.len() < missing.len());
-            let spare = self.claim_spare(address.ok_or(error)?, &successors).await;
+            let spare = self.claim_spare(address.ok_or(error)?, &successors, &zones).await;
             successors.extend(spare.filter(|it| incarnations.insert(it.incarnation)));
         }
     }
 
     /// Claims the server at `location` for the missing `member`.
-    async fn claim_successor(&self, member: usize, location: &str) -> Option<Successor> {
+    async fn claim_successor(
+        &self,
+        member: usize,
+        location: &str,
+        zones: &ChosenZones,
+    ) -> Option<Successor> {
         let contact = Contact::connect(&self.fabric, location).await.ok()?;
-        self.choose_successor_zone(&self.configuration.members[member].address, &contact).await?;
+        self.choose_successor_zone(&self.configuration.members[member].address, &contact, zones)
+            .await?;
         self.claim_empty_server(member, &contact).await
     }
 
     /// Claims the server at `address`, which is not that of a member, if a [`Successor`] can name its zone.
-    async fn claim_spare(&self, address: &str, successors: &[Successor]) -> Option<Successor> {
+    async fn claim_spare(
+        &self,
+        address: &str,
+        successors: &[Successor],
+        zones: &ChosenZones,
+    ) -> Option<Successor> {
         let configuration = &self.configuration;
         let contact = Contact::connect(&self.fabric, address).await.ok()?;
-        let zone = self.choose_successor_zone(address, &contact).await?;
+        let zone = self.choose_successor_zone(address, &contact, zones).await?;
         let has_any_zone = configuration.level >= FormatLevel::LEVEL_5;
         let has_recorded_zone =
             has_any_zone && configuration.find_evicted(address).is_some_and(|it| it.zone.is_some());
@@ -94,9 +110,23 @@ impl PartialLease {
         &self,
         address: &str,
         contact: &Contact,
+        zones: &ChosenZones,
     ) -> Option<Option<Zone>> {
         let zone = self.choose_candidate_zone(address, &contact.info).await;
-        zone.inspect_err(|error| tracing::warn!(%error, "an empty server is not used")).ok()
+        let zone =
+            zone.inspect_err(|error| tracing::warn!(%error, "an empty server is not used")).ok()?;
+        if contact
+            .info
+            .zone
+            .is_some_and(|name| *zones.borrow_mut().entry(name).or_insert(zone) != zone)
+        {
+            tracing::warn!(
+                address,
+                "an empty server is not used, since one of another zone has its --zone"
+            );
+            return None;
+        }
+        Some(zone)
     }
 
     /// Claims the server of `contact` for `member`, if it is empty and fits the pool.

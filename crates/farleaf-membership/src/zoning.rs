@@ -11,6 +11,7 @@ use futures::future::{join_all, try_join_all};
 use super::admin::{Step, run_steps};
 use super::admission::prepare_zone_change;
 use super::change::{Change, Room, ZoneAssignment};
+use super::configuration::{Configuration, EvictedServer};
 use super::contact::{Contact, describe_server};
 use super::error::{AdminError, ChangeError, JoinError};
 use super::joiner::Joiner;
@@ -68,6 +69,17 @@ fn prepare_assignment(lease: &Lease, zones: &[Option<Zone>]) -> Result<Change, C
     let change = Change::AssignZones(ZoneAssignment::new(zones));
     if lease.configuration.level < FormatLevel::LEVEL_4 {
         return Err(ChangeError::ZonesNeedUpgrade);
+    }
+    let Configuration { level, members, evicted_servers, .. } = &*lease.configuration;
+    let is_renamed = |evicted: &&EvictedServer| {
+        evicted.zone.is_some()
+            && members.iter().zip(zones).any(|(it, &new)| it.zone == evicted.zone && it.zone != new)
+    };
+    // The previous release would leave that server its old name.
+    if let Some(evicted) =
+        evicted_servers.iter().find(is_renamed).filter(|_| *level < FormatLevel::LEVEL_5)
+    {
+        return Err(ChangeError::EvictedZoneNeedsUpgrade { address: evicted.address.clone() });
     }
     lease.configuration.apply(&change)?;
     Proposal::can_store(&change).then_some(change).ok_or(ChangeError::ZoneNamesTooLong)

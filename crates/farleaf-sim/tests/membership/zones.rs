@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::{FormatLevel, SeededBug};
 use farleaf_membership::LossEffect::{DataLost, Stopped, Tolerated};
 use farleaf_membership::{
     AdminError, ChangeError, JoinError, LossEffect, RecoveryError, RecoveryRisk, add_server,
@@ -461,4 +461,47 @@ fn no_server_is_ready_while_a_lost_zone_has_used_up_the_reserve() {
     list_servers(&pool, 0).into_iter().for_each(|it| pool.network.restart_server(it));
     pool.wait_until_stable(6);
     assert_eq!(count_ready(&mut pool), 6);
+}
+
+/// With these counts of zones, servers 3 and 10 both report the fourth.
+const MOVED_SERVERS: [(ServerId, usize); 2] = [(ServerId(3), 4), (ServerId(10), 7)];
+
+#[test]
+fn servers_of_two_zones_that_return_together_in_one_rack_are_not_both_admitted() {
+    let mut pool = create_pool(12, 2, None);
+    let images = [0, 1].map(|index| {
+        let image = pool.network.stop_server(MOVED_SERVERS[index].0);
+        pool.wait_until_stable(11 - index);
+        image
+    });
+    for ((server, zone_count), image) in MOVED_SERVERS.into_iter().zip(images) {
+        pool.network.options.zone_count = zone_count;
+        pool.network.resume_server(server, image.as_ref());
+    }
+    pool.network.run_for(SETTLE_TIME);
+    assert_eq!(pool.get_status().memory_servers.len(), 11);
+}
+
+#[test]
+fn a_recovery_takes_one_rack_for_only_one_zone() {
+    let mut pool = create_pool(12, 0, None);
+    for (server, zone_count) in MOVED_SERVERS {
+        pool.network.options.zone_count = zone_count;
+        pool.network.restart_server(server);
+    }
+    pool.run_recovery(true).unwrap();
+    assert_eq!(pool.get_status().memory_servers.len(), 11);
+}
+
+#[test]
+fn the_zone_of_an_evicted_server_is_not_renamed_at_level_4() {
+    let mut options = NetworkOptions { zone_count: ZONE_COUNT, ..Default::default() };
+    options.memory.max_level = FormatLevel::LEVEL_4;
+    let mut pool = Pool::new(1, 6, options);
+    pool.start_workers(2);
+    pool.network.kill_server(ServerId(0));
+    pool.wait_until_stable(5);
+    restart_in_zones(&mut pool, &[ServerId(3)], 4);
+    let expected = ChangeError::EvictedZoneNeedsUpgrade { address: ServerId(0).get_address() };
+    assert_eq!(run_apply_zones(&mut pool), Err(expected.into()));
 }
