@@ -30,7 +30,7 @@ Three details came from thinking the loop through:
 The first version had a gap: if only the writes of a checkpoint hung, the log went on, the rate fell towards 1 KiB/s, and the server held back the whole pool without ever being evicted.
 The log writer now stops while the writers are limited and the checkpoint has written nothing for 3 s. An independent, model-run test found the same gap.
 
-Writers that follow no rate, such as a range delete, drove the rate to its minimum and so starved those that do. The workers now keep 1 MiB/s among them, and queue with the others at the second limit. Lookups then still took up to 0.54 s beside a range delete, so those follow the rate too.
+Writers that follow no rate, such as a range delete, drove the rate to its minimum and so starved those that do. The workers now keep 1 MiB/s among them, and queue with the others at the second limit. Lookups then still took up to 0.54 s beside a range delete, so those follow the rate too. A busy worker of the previous release starved the others in the same way, so the rate applies from format level 5 on.
 The least limit on unsynced records was first 2 MiB, which a simulated disk of 4 MB/s needed 500 ms for. It is now 256 KiB, and 100 ms of the disk.
 
 Workers still suspected such a server in 7 of 24 seeds, so that was not the main cause. A waiting frame was released when the log made room, lost that room to another connection, and waited again without a notice. It now

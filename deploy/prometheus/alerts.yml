@@ -71,6 +71,7 @@ groups:
       - alert: FarleafDiskSlow
         expr: |
           histogram_quantile(0.99, rate(farleaf_memory_log_sync_seconds_bucket[1m]) or irate(farleaf_memory_log_sync_seconds_bucket[5m])) > 0.05
+            or farleaf_memory_log_used_bytes / farleaf_memory_log_limit_bytes > 0.9
             or max_over_time(farleaf_memory_write_rate_limit_bytes[1m]) > 0
         for: 5m
         labels: { severity: warning }

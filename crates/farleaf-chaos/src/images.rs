@@ -91,7 +91,9 @@ pub(crate) struct MemoryLauncher {
 impl MemoryLauncher {
     pub(crate) fn new(launcher: Launcher, settings: MemorySettings) -> Result<Self> {
         let directory = TempDir::with_prefix("farleaf-chaos-")?;
-        let settings = MemorySettings { data_directory: Some(directory.path().into()), ..settings };
+        let mut settings =
+            MemorySettings { data_directory: Some(directory.path().into()), ..settings };
+        settings.extra_arguments.push("--allow-unlinked-image".to_owned());
         Ok(Self { launcher, settings, directory })
     }
 

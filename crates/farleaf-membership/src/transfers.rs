@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{LeaseId, Notify, Timestamp};
+use farleaf_fabric::{FormatLevel, LeaseId, Notify, Timestamp};
 use farleaf_layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use futures::future::{select_all, try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -347,11 +347,12 @@ impl Transfers {
     }
 
     /// Waits for the time that `node_count` copied nodes take at the write rate of the target of `transfer`.
-    /// Returns whether that has limited the rate.
+    /// Returns whether that has limited the rate. Below level 5, other workers may follow no rate, so none does.
     async fn wait_for_target(&self, transfer: &Transfer, node_count: usize) -> bool {
         let (fabric, link) = (&self.lease.fabric, get_link(&self.lease, transfer.target));
         let (mut byte_count, mut is_limited) = ((node_count * NODE_BYTES) as u64, false);
         while byte_count > 0
+            && self.lease.configuration.level >= FormatLevel::LEVEL_5
             && let Some(granted_bytes) = fabric.wait_for_write_grant([link].into_iter()).await
         {
             (byte_count, is_limited) = (byte_count.saturating_sub(granted_bytes), true);

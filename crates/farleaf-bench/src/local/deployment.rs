@@ -104,6 +104,7 @@ impl ClusterArguments {
             data_directory: deployment.data_directory.as_ref().map(|it| it.path().into()),
             thread_count: self.memory_threads.into(),
             latency: self.latency,
+            extra_arguments: vec!["--allow-unlinked-image".to_owned()],
             ..MemorySettings::new(capacity)
         };
         deployment.memory_servers =

@@ -11,7 +11,7 @@ use super::page_store::{
     BATCH_PAGES, PagePointer, PageStore, count_blob_pages, decode_pointers, encode_pointers,
 };
 use super::root::{Layout, LogPoint, Root};
-use super::volume::Device;
+use super::volume::{Device, FileIdentity};
 use crate::memory::Memory;
 use crate::redo::{Checkpoint, PAGE_BYTES, Replay};
 
@@ -88,6 +88,10 @@ impl Checkpointer {
             blob_pages: Vec::new(),
             progress: (0, 0),
         }
+    }
+
+    pub(crate) fn get_file_identity(&self) -> io::Result<FileIdentity> {
+        self.device.get_identity()
     }
 
     pub(crate) fn get_root(&self) -> &Root {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
-use super::volume::{Device, Volume};
+use super::volume::{Device, FileIdentity, Volume};
 use crate::redo::PAGE_BYTES;
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -122,6 +122,10 @@ impl DiskFile {
 }
 
 impl Device for DiskFile {
+    fn get_identity(&self) -> io::Result<FileIdentity> {
+        self.file.metadata().map(|metadata| (metadata.dev(), metadata.ino()))
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
@@ -178,18 +182,16 @@ fn fill_buffer(
     Ok(())
 }
 
-/// Returns a function that fails once `path` no longer names its present file, which the caller keeps open.
-pub(crate) fn watch_path(path: PathBuf) -> io::Result<impl Fn() -> io::Result<()> + Send> {
-    let read_identity = move || fs::metadata(&path).map(|it| (it.dev(), it.ino()));
-    let identity = read_identity()?;
-    Ok(move || match read_identity().map_err(|error| error.kind()) {
+/// Fails if `path` does not name the open file with `identity`.
+pub(crate) fn check_file_path(path: &Path, identity: FileIdentity) -> io::Result<()> {
+    match fs::metadata(path).map(|it| (it.dev(), it.ino())).map_err(|error| error.kind()) {
         Ok(current) if current != identity => Err(io::Error::other("the file has been replaced")),
         Err(io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
             Err(io::Error::other("the file has been removed or moved"))
         }
         // Another error tells nothing about the file.
         _ => Ok(()),
-    })
+    }
 }
 
 /// On a file system without `O_DIRECT` the same writes pass through the page cache.
@@ -238,6 +240,17 @@ mod tests {
             fill_buffer(&mut buffer, file.len(), read_part).unwrap();
             assert!(buffer.starts_with(&file), "{max_length}");
         }
+    }
+
+    #[test]
+    fn an_open_file_keeps_its_identity_when_another_takes_its_name() {
+        let directory = tempfile::tempdir().unwrap();
+        let (volume, path) = (LockedDirectory::open(directory.path()).unwrap(), directory.path());
+        let [image, _] = ["image", "other"].map(|name| volume.create_file(name).unwrap());
+        let check_image = || check_file_path(&path.join("image"), image.get_identity().unwrap());
+        check_image().unwrap();
+        volume.rename_file("other", "image").unwrap();
+        check_image().unwrap_err();
     }
 
     #[test]

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use rayon::ThreadPoolBuilder;
 
 use self::error::ImageError;
-use self::file_system::{LockedDirectory, watch_path};
+use self::file_system::{LockedDirectory, check_file_path};
 use self::image::ImagePlan;
 pub(crate) use self::metrics::StorageMetrics;
 pub use self::startup::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME};
@@ -46,11 +46,12 @@ pub(crate) struct Storage {
 
 impl Storage {
     /// Returns a server from `create_memory` with the contents of the image in the directory at `path`, and
-    /// with a redo log for `loop_count` event loops.
+    /// with a redo log for `loop_count` event loops. If `watches_image`, it fails once the image has left its path.
     pub(crate) fn open(
         path: &Path,
         options: &MemoryOptions,
         loop_count: usize,
+        watches_image: bool,
         create_memory: impl Fn() -> io::Result<Arc<Memory>> + Sync,
     ) -> io::Result<(Arc<Memory>, Self)> {
         let directory = LockedDirectory::open(path)
@@ -63,8 +64,10 @@ impl Storage {
             io_threads.install(|| startup::open_image(&directory, plan, &create_memory)).map_err(
                 |error| add_context(describe_start_error(error), "cannot open", &image_path),
             )?;
-        let check_path = watch_path(image_path.clone())
-            .map_err(|error| add_context(error, "cannot open", &image_path))?;
+        let (watched_path, identity) =
+            (image_path.clone(), image.checkpointer.get_file_identity()?);
+        let check_path =
+            move || if watches_image { check_file_path(&watched_path, identity) } else { Ok(()) };
         let writers = Writers::start(memory.clone(), image, loop_count, io_threads, check_path)?;
         Ok((memory, Self { writers, directory, image_path }))
     }

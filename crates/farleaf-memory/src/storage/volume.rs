@@ -20,10 +20,14 @@ pub(crate) trait Volume {
     fn sync_names(&self) -> io::Result<()>;
 }
 
+/// The device and the inode of a file.
+pub(crate) type FileIdentity = (u64, u64);
+
 /// An open file. Every buffer, offset and length is aligned to [`PAGE_BYTES`].
 ///
 /// A power loss can undo any bytes of the writes that no [`Device::sync`] has followed.
 pub(crate) trait Device: Send + Sync {
+    fn get_identity(&self) -> io::Result<FileIdentity>;
     fn get_length(&self) -> io::Result<u64>;
     /// Fills `buffer` up to the end of the file, and returns the number of bytes.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;

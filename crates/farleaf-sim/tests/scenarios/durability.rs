@@ -251,6 +251,11 @@ fn a_load_that_is_faster_than_the_checkpoints_waits_for_them() {
     load_beyond_log(None);
 }
 
+#[test]
+fn the_end_of_the_ring_stops_a_load_that_nothing_else_holds_back() {
+    load_beyond_log(Some(SeededBug("no-log-backpressure")));
+}
+
 fn load_beyond_log(seeded_bug: Option<SeededBug>) {
     let mut cluster = create_cluster(1, SMALL_DISK, seeded_bug);
     let worker = cluster.connect_worker();

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use farleaf_fabric::FormatLevel;
 use farleaf_pool::layout::NODE_BYTES;
 use futures::future::select_all;
 
@@ -12,6 +13,10 @@ impl Admission {
     pub(super) async fn follow_write_rate(self: Rc<Self>) {
         let (fabric, session) = (&self.context.fabric, &self.context.session);
         let pending = &self.context.worker.pending;
+        // Workers of earlier releases follow no rate, and would take all of the disk.
+        if session.get_format_level() < FormatLevel::LEVEL_5 {
+            return;
+        }
         loop {
             select_all(session.list_links().map(|link| Box::pin(link.wait_for_write_rate()))).await;
             fabric.count_event("writes_throttled");

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use fastrand::Rng;
 
 use crate::redo::PAGE_BYTES;
-use crate::storage::volume::{Device, Volume};
+use crate::storage::volume::{Device, FileIdentity, Volume};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -233,6 +233,10 @@ struct OpenFile {
 }
 
 impl Device for OpenFile {
+    fn get_identity(&self) -> io::Result<FileIdentity> {
+        Ok((0, self.index as u64))
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.disk.lock_state().files[self.index].visible.length as u64)
     }
