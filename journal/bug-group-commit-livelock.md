@@ -17,7 +17,7 @@ Shedding the batches that are past half of their timeout would have ended the ti
 
 ## Tests
 
-`a_group_commits_although_its_batches_time_out_or_are_cancelled_at_a_steady_rate` and `batches_on_writable_keys_share_their_attempts_while_other_shards_have_no_backup`. In the original tests, every transaction of the last 5 s now succeeds.
+`a_group_commits_although_its_batches_time_out_or_are_cancelled_at_a_steady_rate` and `batches_on_writable_keys_share_their_attempts_while_other_shards_have_no_backup`. `batches_that_are_cancelled_at_any_step_of_their_group_break_no_promise` checks the history of sealed groups. In the original tests, every transaction of the last 5 s now succeeds.
 
 ## Cost
 

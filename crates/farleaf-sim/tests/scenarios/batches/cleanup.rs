@@ -189,3 +189,45 @@ fn the_steps_that_settle_a_batch_do_not_count_toward_max_pending() {
     assert_eq!(get_value(&mut cluster, worker, &create_key(0)).unwrap()[..], *b"value");
     cluster.finish();
 }
+
+/// The history shows whether a cancelled batch takes effect after it has been reported as not applied, or after a later
+/// write to one of its keys.
+#[test]
+fn batches_that_are_cancelled_at_any_step_of_their_group_break_no_promise() {
+    let mut unknown_count = 0;
+    for seed in 0..20 {
+        let mut options = create_options(Some(8), 4);
+        options.engine.timeout = Duration::from_millis([100, 5000][seed as usize % 2]);
+        options.network.round_trip = Duration::from_millis(1);
+        let (mut cluster, mut random) = (Cluster::new(seed, options), Rng::with_seed(seed));
+        let workers = cluster.connect_workers(2);
+        load_entries(&mut cluster, workers[0], 0..100);
+        for &worker in &workers {
+            let mut random = random.fork();
+            let draw_delay = move || Duration::from_millis(random.u64(..30).saturating_sub(20));
+            cluster.network.get_fabric(worker).set_step_delays(draw_delay);
+        }
+        let mut requests = [(workers[0], 0); 6];
+        for number in 0..600u32 {
+            let (index, value) = (random.usize(..requests.len()), number.to_be_bytes());
+            let (worker, tag) = requests[index];
+            if !cluster.is_pending(tag) {
+                let key_index = 10 * random.u64(1..10);
+                let mut batch = create_batch([0, key_index], &value);
+                batch.increment("z", 1).get(create_key(10 * random.u64(1..10)));
+                let (worker, request) = match index {
+                    0 => (workers[1], create_put(&create_key(key_index), &value)),
+                    _ => (workers[usize::from(index == 1)], Request::Batch(batch)),
+                };
+                requests[index] = (worker, cluster.submit(worker, request));
+            } else if random.u8(..8) == 0 {
+                cluster.cancel_request(worker, tag);
+            }
+            cluster.run_for(Duration::from_millis(random.u64(..4)));
+        }
+        cluster.finish();
+        assert!(cluster.network.get_event_count("batches_grouped") > 0);
+        unknown_count += cluster.get_counts().unknown;
+    }
+    assert!(unknown_count > 0);
+}
