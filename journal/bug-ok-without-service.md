@@ -6,6 +6,6 @@
 
 **Cause.** Each verdict covered only the work of that run.
 
-**Fix.** Both commands derive it from the state of the pool. The list of lost ranges records the epoch at which it began, and `recover` names every export file since then.
+**Fix.** Both commands derive it from the state of the pool. `check` only names shards without a backup, since their keys are intact and readable, and scripts check such pools. The list of lost ranges records the epoch at which it began, and `recover` names every export file since then.
 
 **Test.** `an_interrupted_restore_excludes_other_clients_until_it_is_repeated`, `a_repair_before_the_acceptance_changes_only_the_lost_ranges` and the drills

@@ -1,6 +1,6 @@
-//! The states in which `recover` and `check` must not say `ok`, because the pool does not serve every key.
+//! The states in which a pool does not serve every key, as `recover` and `check` print them.
 
-/// Returns the last line of the report, unless the pool serves every key.
+/// Returns a line for each such state, or `None` if the pool serves every key.
 pub(crate) fn describe_unserved_keys(
     is_restoring: bool,
     has_lost_ranges: bool,

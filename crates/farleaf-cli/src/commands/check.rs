@@ -28,7 +28,7 @@ pub(crate) struct Arguments {
 
 #[derive(Serialize)]
 struct PrintedReport {
-    /// Its `ok` also requires that the pool serves every key.
+    /// Its `ok` also requires that no range is lost and no restore is unfinished.
     #[serde(flatten)]
     structure: CheckReport,
     lost_ranges: u64,
@@ -42,9 +42,10 @@ impl Arguments {
         let mut structure = admin::check_pool_part(&options, self.share.0, self.share.1)?;
         let Status { lost_ranges, is_restoring, shards_without_backup, .. } =
             admin::estimate_status(&options)?;
-        let failure = describe_unserved_keys(is_restoring, lost_ranges > 0, shards_without_backup);
-        structure.ok &= failure.is_none();
-        let text = describe_report(&structure, failure);
+        // A shard without a backup is intact and readable, so it is only named.
+        structure.ok &= !is_restoring && lost_ranges == 0;
+        let state = describe_unserved_keys(is_restoring, lost_ranges > 0, shards_without_backup);
+        let text = describe_report(&structure, state);
         let report = PrintedReport { structure, lost_ranges, is_restoring, shards_without_backup };
         self.output.print_verdict(&report, text, report.structure.ok)
     }
@@ -60,7 +61,7 @@ fn parse_share(text: &str) -> Result<(u32, NonZeroU32), &'static str> {
         .ok_or("expected I/N with I below N and N at most 4096, such as 0/8")
 }
 
-fn describe_report(report: &CheckReport, failure: Option<String>) -> String {
+fn describe_report(report: &CheckReport, state: Option<String>) -> String {
     let counts = [
         ("entries", report.entries),
         ("tree levels", report.nodes_by_level.len() as u64),
@@ -77,9 +78,10 @@ fn describe_report(report: &CheckReport, failure: Option<String>) -> String {
     ];
     let mut lines = counts.map(|(name, count)| format!("{name:20} {count}")).to_vec();
     lines.extend(report.problems.iter().map(ToString::to_string));
-    lines.push(match report.problem_count {
-        0 => failure.unwrap_or_else(|| "ok".to_owned()),
-        problem_count => format!("FAILED: {problem_count} problems"),
+    lines.extend(state);
+    lines.extend(match report.problem_count {
+        0 => report.ok.then(|| "ok".to_owned()),
+        problem_count => Some(format!("FAILED: {problem_count} problems")),
     });
     lines.join("\n")
 }
