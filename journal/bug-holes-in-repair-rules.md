@@ -14,3 +14,5 @@
 **What remains.** A rollback within one epoch is not detected. If release 0.6.0 has listed the loss and restored an export file, its entries look like surviving ones and stay. `restore` warns, and `--overwrite` replaces them.
 
 **Test.** `a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range`, `a_loss_that_follows_the_repair_is_not_accepted_without_another`, `the_newest_dump_fills_the_lost_ranges_in_any_order` and `a_repair_refuses_files_of_another_pool_or_loss`
+
+The same test found that the restore can lack room in a full pool with long keys, since the list takes about 100 nodes there. Nothing is lost, and the runbook now adds a server first.
