@@ -188,10 +188,10 @@ pub enum ChangeError {
     #[error("zones need format level {}: run `farleaf upgrade` first", FormatLevel::LEVEL_4)]
     ZonesNeedUpgrade,
     #[error(
-        "memory server {address} is evicted, and would keep the old name of its zone: start it, or run `farleaf \
-         drain {address}` or `farleaf upgrade` first"
+        "memory server {address} is evicted, and would keep the old name of its zone: start it with its new \
+         --zone, or run `farleaf drain {address}` first"
     )]
-    EvictedZoneNeedsUpgrade { address: String },
+    EvictedInChangedZone { address: String },
     #[error("some shards have no backup: restart a lost memory server, or add one")]
     MissingBackups,
     #[error("{address} is not the address of a member of the pool")]

@@ -89,7 +89,7 @@ pub struct Status {
     pub upgrade_obstacle: Option<String>,
     /// The members.
     pub memory_servers: Vec<MemberStatus>,
-    /// The zones of the members and of the evicted servers, by name. It is empty in a pool without zones.
+    /// The recorded and the reported zones of the members, and those of the evicted servers, by name. It is empty in a pool without zones.
     pub zones: Vec<ZoneStatus>,
     /// Shards whose two copies are still in one zone, after a change of the zones.
     pub single_zone_shards: u64,

@@ -35,6 +35,8 @@ const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The mean time between two probes of the evicted addresses or of the last shards, by any workers.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A step of a plan waits for one such interval and this many round trips, which the readmission of a running server takes.
+const MAX_PROBE_ROUND_TRIPS: u32 = 64;
 /// A planned change stops the writes of each worker until the last one has noticed it. So a worker
 /// that has posted [`MIN_BUSY_VERB_COUNT`] verbs since its last look does not wait for a tick.
 const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -234,7 +236,13 @@ impl Upkeep {
                 // Each step would otherwise end the probes, and a server that has returned would wait for the whole plan.
                 self.awaits_probe.set(!configuration.evicted_servers.is_empty());
                 self.probe_changed.notify_all();
-                self.probe_changed.wait_until(|| !self.awaits_probe.get()).await;
+                let probe = self.probe_changed.wait_until(|| !self.awaits_probe.get());
+                fabric
+                    .run_with_timeout(
+                        MAX_PROBE_ROUND_TRIPS * fabric.get_round_trip() + PROBE_INTERVAL,
+                        probe,
+                    )
+                    .await;
             }
             let change = if has_mirrors { Change::StartMoves } else { Change::Advance };
             self.propose_unless_proposing(change);

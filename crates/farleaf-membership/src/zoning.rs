@@ -70,16 +70,14 @@ fn prepare_assignment(lease: &Lease, zones: &[Option<Zone>]) -> Result<Change, C
     if lease.configuration.level < FormatLevel::LEVEL_4 {
         return Err(ChangeError::ZonesNeedUpgrade);
     }
-    let Configuration { level, members, evicted_servers, .. } = &*lease.configuration;
+    let Configuration { members, evicted_servers, .. } = &*lease.configuration;
     let is_renamed = |evicted: &&EvictedServer| {
         evicted.zone.is_some()
             && members.iter().zip(zones).any(|(it, &new)| it.zone == evicted.zone && it.zone != new)
     };
-    // The previous release would leave that server its old name.
-    if let Some(evicted) =
-        evicted_servers.iter().find(is_renamed).filter(|_| *level < FormatLevel::LEVEL_5)
-    {
-        return Err(ChangeError::EvictedZoneNeedsUpgrade { address: evicted.address.clone() });
+    // Nothing tells which of the new zones has that server.
+    if let Some(evicted) = evicted_servers.iter().find(is_renamed) {
+        return Err(ChangeError::EvictedInChangedZone { address: evicted.address.clone() });
     }
     lease.configuration.apply(&change)?;
     Proposal::can_store(&change).then_some(change).ok_or(ChangeError::ZoneNamesTooLong)

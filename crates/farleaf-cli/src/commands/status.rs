@@ -182,7 +182,8 @@ fn write_zones(formatter: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Resu
     let Some(width) = get_zone_width(status) else { return Ok(()) };
     writeln!(formatter, "\n{:width$}members  evicted  if lost", "zone")?;
     status.zones.iter().try_for_each(|zone| {
-        let effect = if zone.memory_servers == 0 { "-" } else { describe_loss(zone.if_lost) };
+        let is_empty = zone.memory_servers == 0 && zone.if_lost == LossEffect::Tolerated;
+        let effect = if is_empty { "-" } else { describe_loss(zone.if_lost) };
         let (member_count, evicted_count) = (zone.memory_servers, zone.evicted_servers.len());
         writeln!(formatter, "{:width$}{member_count:7}  {evicted_count:7}  {effect}", zone.name)
     })

@@ -1,8 +1,6 @@
 //! The zones of new members, and the change of the zones of a running pool.
 
-use std::collections::BTreeSet;
-
-use farleaf_fabric::{FormatLevel, Zone};
+use farleaf_fabric::Zone;
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::Configuration;
@@ -65,12 +63,8 @@ impl Configuration {
         }
         self.finish_transfers();
         self.transfers.clear();
-        let old_zones = self.list_member_zones();
         for (member, &index) in self.members.iter_mut().zip(&assignment.indexes) {
             member.zone = assignment.zones[usize::from(index)];
-        }
-        if self.level >= FormatLevel::LEVEL_5 {
-            self.rename_evicted_zones(&old_zones);
         }
         self.validate_zones()?;
         if !Load::new(self).has_room_in_distinct_domains() {
@@ -78,20 +72,5 @@ impl Configuration {
         }
         (self.is_separating_zones, self.is_rebalancing) = (self.has_zones(), true);
         Ok(())
-    }
-
-    /// Gives each evicted server the new name of its zone, or no zone if that has been split into new ones.
-    /// `old_zones` has the previous zone of each member.
-    fn rename_evicted_zones(&mut self, old_zones: &[Option<Zone>]) {
-        let (new_zones, has_zones) = (self.list_member_zones(), self.has_zones());
-        for evicted in &mut self.evicted_servers {
-            let pairs = old_zones.iter().zip(&new_zones).filter(|it| *it.0 == evicted.zone);
-            let names: BTreeSet<_> = pairs.map(|it| *it.1).collect();
-            evicted.zone = match names.first() {
-                Some(&name) if names.len() == 1 => name,
-                Some(_) if !names.contains(&evicted.zone) => None,
-                _ => evicted.zone.filter(|_| has_zones),
-            };
-        }
     }
 }

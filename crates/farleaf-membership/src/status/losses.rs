@@ -77,7 +77,10 @@ impl Redundancy<'_> {
                 if_lost: self.predict_loss(&indexes),
             }
         };
-        let zones = zones.flatten().filter(|_| self.configuration.has_zones());
+        let zones = zones
+            .chain(reported_zones.iter().copied())
+            .flatten()
+            .filter(|_| self.configuration.has_zones());
         BTreeSet::from_iter(zones).into_iter().map(describe_zone).collect()
     }
 }

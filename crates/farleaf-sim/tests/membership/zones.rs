@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::{FormatLevel, SeededBug};
+use farleaf_fabric::SeededBug;
 use farleaf_membership::LossEffect::{DataLost, Stopped, Tolerated};
 use farleaf_membership::{
     AdminError, ChangeError, JoinError, LossEffect, RecoveryError, RecoveryRisk, add_server,
@@ -340,7 +340,7 @@ fn a_server_that_returns_with_a_new_zone_name_keeps_its_zone() {
         restart_after_eviction(&mut pool, ServerId(3), 4, has_data);
         pool.wait_until_stable(6);
         assert_eq!(get_recorded_zone(&mut pool, ServerId(3)).unwrap(), "zone-1");
-        assert_eq!(list_effects(&mut pool), [Tolerated; 3]);
+        assert_eq!(list_effects(&mut pool), [Tolerated; 4]);
 
         // A new server with that name would become the partner of one in its own rack.
         let new_server = [(); 2].map(|()| pool.network.add_server())[1];
@@ -382,18 +382,26 @@ fn the_status_counts_a_member_in_the_zone_that_it_reports() {
     let mut pool = create_pool(9, 0, None);
     restart_in_zones(&mut pool, &[ServerId(3)], 2);
     assert_eq!(list_effects(&mut pool), [Tolerated, DataLost, Tolerated]);
+
+    let mut pool = create_pool(12, 0, None);
+    for (server, zone_count) in MOVED_SERVERS {
+        restart_in_zones(&mut pool, &[server], zone_count);
+    }
+    assert_eq!(list_effects(&mut pool)[..3], [Tolerated; 3]);
+    assert!(list_effects(&mut pool)[3] >= Stopped);
 }
 
 #[test]
-fn an_evicted_server_follows_the_new_name_of_its_zone() {
+fn a_zone_is_not_renamed_while_one_of_its_servers_is_evicted() {
     let mut pool = create_pool(6, 2, None);
     let image = pool.network.stop_server(ServerId(0));
     pool.wait_until_stable(5);
     restart_in_zones(&mut pool, &[ServerId(3)], 4);
-    run_apply_zones(&mut pool).unwrap();
+    let expected = ChangeError::EvictedInChangedZone { address: ServerId(0).get_address() };
+    assert_eq!(run_apply_zones(&mut pool), Err(expected.into()));
     pool.network.resume_server(ServerId(0), image.as_ref());
     pool.wait_until_stable(6);
-    assert_eq!(get_recorded_zone(&mut pool, ServerId(0)).unwrap(), "zone-4");
+    assert_eq!(run_apply_zones(&mut pool), Ok(()));
 }
 
 #[test]
@@ -491,17 +499,4 @@ fn a_recovery_takes_one_rack_for_only_one_zone() {
     }
     pool.run_recovery(true).unwrap();
     assert_eq!(pool.get_status().memory_servers.len(), 11);
-}
-
-#[test]
-fn the_zone_of_an_evicted_server_is_not_renamed_at_level_4() {
-    let mut options = NetworkOptions { zone_count: ZONE_COUNT, ..Default::default() };
-    options.memory.max_level = FormatLevel::LEVEL_4;
-    let mut pool = Pool::new(1, 6, options);
-    pool.start_workers(2);
-    pool.network.kill_server(ServerId(0));
-    pool.wait_until_stable(5);
-    restart_in_zones(&mut pool, &[ServerId(3)], 4);
-    let expected = ChangeError::EvictedZoneNeedsUpgrade { address: ServerId(0).get_address() };
-    assert_eq!(run_apply_zones(&mut pool), Err(expected.into()));
 }

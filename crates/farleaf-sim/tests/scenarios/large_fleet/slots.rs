@@ -75,7 +75,7 @@ impl Writers {
                 return self.run_round(false);
             }
         }
-        panic!("the change has not finished: {}", self.cluster.describe_state());
+        panic!("the pool lacks {member_count} stable members: {:?}", self.cluster.get_status());
     }
 
     fn add_server(&mut self) {
@@ -86,6 +86,8 @@ impl Writers {
             .network
             .spawn_task(async move |it| add_server(&it, &addresses, &address).await.unwrap());
         self.run_until_stable(member_count + 1, false);
+        // That also records the new member.
+        self.cluster.wait_for_recovery();
     }
 
     fn restart_server(&mut self) {
