@@ -34,10 +34,11 @@ impl PartialLease {
         let load = Load::new(&self.configuration);
         let waits_for_share = self.configuration.is_moving_shards()
             && !self.fabric.has_bug(SeededBug("ready-without-primaries"));
-        // Until an evicted server has returned, the loss of another may leave shards without a backup.
+        // Until an evicted server has returned, the loss of another may leave shards without a backup. A whole zone may be
+        // stopped at once.
         let may_stop = |member| {
             self.configuration.evicted_servers.is_empty()
-                || load.can_replace(&[member])
+                || load.can_replace(&self.configuration.list_domain_members(member))
                 || self.fabric.has_bug(SeededBug("ready-with-one-copy"))
         };
         let links = self

@@ -36,7 +36,7 @@ async fn plan_step(lease: &Lease) -> Result<Step, AdminError> {
         return Ok(Step::Wait);
     } else if configuration.is_separating_zones {
         return Err(ChangeError::UnevenZones.into());
-    } else if let Some(address) = find_conflicting_server(lease).await {
+    } else if let Some(address) = find_conflicting_server(lease).await? {
         return match prepare_zone_change(lease, address).await {
             // Another worker is admitting or resetting the same server.
             Err(AdminError::Unavailable(
@@ -54,15 +54,32 @@ async fn plan_step(lease: &Lease) -> Result<Step, AdminError> {
     Ok(lease.prepare_seal(seal).await.map_or(Step::Wait, |it| it.map_or(Step::Done, Step::Propose)))
 }
 
-/// Returns an evicted address whose server stays out because of its zone.
-async fn find_conflicting_server(lease: &Lease) -> Option<&String> {
+/// Returns an evicted address whose server stays out because of its zone. It fails if that zone would have half of the
+/// servers once all such servers are admitted.
+async fn find_conflicting_server(lease: &Lease) -> Result<Option<&String>, ChangeError> {
     let probes = lease.configuration.list_evicted_addresses().map(async |address| {
         let contact = Contact::connect(&lease.fabric, address).await.ok()?;
-        let zone = lease.to_partial().choose_candidate_zone(address, &contact.info).await;
-        matches!(zone, Err(AdminError::Invalid(ChangeError::ZoneConflict { .. })))
-            .then_some(address)
+        match lease.to_partial().choose_candidate_zone(address, &contact.info).await {
+            Err(AdminError::Invalid(ChangeError::ZoneConflict { reported_zone, .. })) => {
+                Some((address, reported_zone))
+            }
+            _ => None,
+        }
     });
-    join_all(probes).await.into_iter().flatten().next()
+    let servers: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+    let mut zones = lease.configuration.list_member_zones();
+    zones.extend(servers.iter().map(|it| Some(it.1)));
+    for &(_, zone) in &servers {
+        let zone_member_count = zones.iter().filter(|&&it| it == Some(zone)).count();
+        if 2 * zone_member_count >= zones.len() {
+            return Err(ChangeError::OversizedZone {
+                zone,
+                zone_member_count,
+                member_count: zones.len(),
+            });
+        }
+    }
+    Ok(servers.first().map(|it| it.0))
 }
 
 fn prepare_assignment(lease: &Lease, zones: &[Option<Zone>]) -> Result<Change, ChangeError> {

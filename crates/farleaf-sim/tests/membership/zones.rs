@@ -500,3 +500,27 @@ fn a_recovery_takes_one_rack_for_only_one_zone() {
     pool.run_recovery(true).unwrap();
     assert_eq!(pool.get_status().memory_servers.len(), 11);
 }
+
+#[test]
+fn a_moved_server_is_not_admitted_if_its_zone_would_have_half_of_the_servers() {
+    let mut pool = create_pool(6, 2, None);
+    restart_after_eviction(&mut pool, ServerId(3), 2, true);
+    let result = run_apply_zones(&mut pool);
+    assert!(
+        matches!(result, Err(AdminError::Invalid(ChangeError::OversizedZone { .. }))),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn only_the_zones_whose_loss_is_tolerated_are_ready_while_a_server_is_evicted() {
+    let mut pool = create_pool(9, 2, None);
+    pool.network.kill_server(ServerId(0));
+    pool.wait_until_stable(8);
+    pool.network.run_for(Duration::from_secs(3));
+    let is_ready = [3, 4, 5].map(|it| pool.network.get_memory(ServerId(it)).unwrap().is_ready());
+    let is_tolerated: Vec<_> =
+        list_effects(&mut pool).into_iter().map(|it| it == Tolerated).collect();
+    assert!(is_tolerated.contains(&false));
+    assert_eq!(is_ready[..], is_tolerated);
+}
