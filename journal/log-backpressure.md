@@ -34,11 +34,11 @@ Writers that follow no rate, such as a range delete, drove the rate to its minim
 The least limit on unsynced records was first 2 MiB, which a simulated disk of 4 MB/s needed 500 ms for. It is now 256 KiB, and 100 ms of the disk.
 
 Workers still suspected such a server in 7 of 24 seeds, so that was not the main cause. A waiting frame was released when the log made room, lost that room to another connection, and waited again without a notice. It now
-gets one. In 2 of 32 seeds a suspicion remained, because the test made a disk slow at once: the limit that the fast disk had earned permits one long sync. The measurements below precede these changes.
+gets one. In 2 of 32 seeds a suspicion remained, because the test made a disk slow at once: the limit that the fast disk had earned permits one long sync. With disks that are slow from the start, 40 of 40 seeds have none. The tables below precede these changes.
 
 ## Measurements
 
-All ran on four cores of a shared machine with a load average of 40 to 60, in the development profile. A preloaded `pwrite64` limited the bandwidth. In the runs with 8 GiB it also discarded the bytes, so that four images fit the machine.
+All ran on four cores of a shared machine with a load average of 40 to 100, in the development profile. A preloaded `pwrite64` limited the bandwidth. In the runs with 8 GiB it also discarded the bytes, so that four images fit the machine.
 
 | Four servers of 8 GiB with 4.5 GiB each, 100 MB/s, one run each | Before | After |
 | --- | --- | --- |
@@ -63,6 +63,9 @@ All ran on four cores of a shared machine with a load average of 40 to 60, in th
 | Seconds for a restore of 785 MiB, on tmpfs | 7.3, 7.7, 7.4 | 8.2, 7.4, 8.0 |
 
 No worker was throttled in the first four rows, which the processor limited. The noise exceeds the differences. A disk of several GB/s that is itself the limit was not measured.
+
+The final code repeated the run with 8 GiB without a false eviction or a failed lookup: 1,173,000 small and 88,000 large writes, lookups of at most 0.06 s, and the same 41 s and 93 s. On the disk of the machine it took
+3,170, 3,445 and 3,575 large values per second against 3,300, 3,055 and 3,667 before, and 172, 173 and 190 thousand small updates against 172, 175 and 186.
 
 ## Cost
 
