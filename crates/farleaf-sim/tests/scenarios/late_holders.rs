@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{
-    Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId, Slowdown,
+    Cluster, ClusterOptions, Crash, Cut, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId,
+    Slowdown,
 };
 use fastrand::Rng;
 
@@ -48,7 +49,10 @@ fn measure_inserts(
 
 /// Returns a cluster and its workers, of which all but the first hold the tails.
 fn create_holders(holder_count: usize, max_node_entries: Option<usize>) -> (Cluster, Vec<HostId>) {
-    let mut options = create_options(max_node_entries, 32);
+    create_holders_in(create_options(max_node_entries, 32), holder_count)
+}
+
+fn create_holders_in(mut options: ClusterOptions, holder_count: usize) -> (Cluster, Vec<HostId>) {
     (options.server_count, options.engine.timeout) = (4, 10 * SECOND);
     options.network.batches_frames = true;
     options.network.memory.scratch_slot_bytes = 2 << 20;
@@ -143,12 +147,21 @@ fn measure_paused_holder(
     pauses_ms: &[u64],
     run_time: Duration,
 ) -> Duration {
+    measure_pauses(&mut cluster, &workers, pauses_ms, run_time)
+}
+
+fn measure_pauses(
+    cluster: &mut Cluster,
+    workers: &[HostId],
+    pauses_ms: &[u64],
+    run_time: Duration,
+) -> Duration {
     let set_holders_paused = |cluster: &mut Cluster, is_paused| {
         workers[1..].iter().for_each(|&worker| cluster.network.set_host_paused(worker, is_paused));
     };
     let mut pauses = pauses_ms.iter().cycle().map(|&it| Duration::from_millis(it));
     let mut resume_at = pauses.next().unwrap();
-    let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
+    let latencies = measure_inserts(cluster, workers, 2 * SECOND, |cluster, elapsed| {
         if elapsed >= resume_at {
             resume_at += pauses.next().unwrap();
             set_holders_paused(cluster, false);
@@ -156,7 +169,7 @@ fn measure_paused_holder(
         }
         set_holders_paused(cluster, true);
     });
-    set_holders_paused(&mut cluster, false);
+    set_holders_paused(cluster, false);
     cluster.finish();
     *latencies.last().unwrap()
 }
@@ -224,7 +237,14 @@ fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
 /// With these pauses, a worker locks the leaves just after the leases of the others have been revoked.
 #[test]
 fn four_paused_workers_that_take_turns_on_a_lock_delay_no_insert_of_another_for_2_s() {
-    let latencies = [112, 184, 238].map(measure_paused_workers);
+    let latencies = [112, 184, 238].map(|pause_ms| {
+        let (mut cluster, workers) = create_holders_in(create_options(Some(4), 128), 4);
+        let longest =
+            measure_pauses(&mut cluster, &workers, &[pause_ms], Duration::from_micros(1100));
+        // In a full pool an insert fails without a lock, or waits for nodes instead of one.
+        assert_eq!(cluster.network.get_event_count("pool_full"), 0);
+        longest
+    });
     assert!(latencies.iter().all(|&it| it < LOCK_RECOVERY_TIME), "{latencies:?}");
 }
 
