@@ -283,3 +283,18 @@ fn a_server_whose_image_has_left_its_directory_confirms_no_further_write() {
         assert!(log.get_durable_position() <= earlier_position);
     }
 }
+
+/// journal/bug-removed-image-confirms-writes.md
+#[test]
+#[should_panic(expected = "known issue: a copy over the image goes unnoticed")]
+fn a_server_whose_image_is_overwritten_in_place_confirms_no_further_write() {
+    let directory = Directory::create_image();
+    let server = directory.start_server();
+    let mut client = connect(server.get_memory()).with_lease(3);
+    let log = server.get_memory().get_log().unwrap();
+    fs::write(&directory.image_path, IMAGE_2).unwrap();
+    client.write_bytes(locate_data(0), b"the last records");
+    let is_confirmed = || log.get_durable_position() == log.get_end_position();
+    wait_until(|| server.check_storage().is_err() || is_confirmed());
+    assert!(!is_confirmed(), "known issue: a copy over the image goes unnoticed");
+}
