@@ -51,6 +51,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The cost of the load generator](load-generator.md)
 - [Locking ahead of ascending writes](lock-lookahead.md)
 - [Keeping workers in step](lockstep.md)
+- [Backpressure of the log: a write rate that the workers follow](log-backpressure.md)
 - [The speed of the redo log](log-speed.md)
 - [Long scans in the client](long-scans.md)
 - [A log that has lost its last confirmed blocks](lost-log-suffixes.md)
@@ -77,8 +78,10 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The search for the highest rate](rate-search.md)
 - [Lookups on arrays](read-arrays.md)
 - [Fewer instructions and stalls in reads](read-instructions.md)
+- [Batches that only read](read-only-batches.md)
 - [The read path](read-path.md)
 - [Recovering from the loss of several memory servers](recovery.md)
+- [The commands of a recovery enforce its order](repair-rules.md)
 - [A RESP thread polls for the next command](resp-busy-poll.md)
 - [What the RESP interface costs, and what limits its p99](resp-cpu.md)
 - [Fairness between RESP connections](resp-fairness.md)
@@ -116,6 +119,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 
 ## Open bugs
 
+- [Open bug: an anchor in a shard without a backup blocks keys of other shards](bug-anchor-without-a-backup.md)
 - [A write that has timed out in a connected client can still run](bug-client-timeout-below-server.md)
 - [Inserts of a closed loop take more round trips](bug-closed-loop-insert-latency.md)
 - [The 2 s bound on locks has conditions](bug-conditions-of-lock-bound.md)
@@ -129,6 +133,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [`recover` could lead to old values without an accepted loss](bug-old-data-after-recovery.md)
 - [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
 - [A long DELRANGE of a connected client stops if much input is behind it](bug-range-delete-stops-behind-unread-input.md)
+- [`SCAN` never ends beside a queue](bug-scan-follows-queue.md)
 - [Slow workers can hold all copy locks of a re-replication](bug-slow-copiers-hold-all-slots.md)
 - [A slow worker cannot change a hot key visibly](bug-slow-worker-on-hot-key.md)
 - [During a re-replication, lock words can name an ended lease for more than 2 s](bug-stale-locks-await-copies.md)
@@ -139,24 +144,35 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Downlinks that were abandoned for lack of a backup stayed missing](bug-abandoned-downlinks.md)
 - [The DELRANGE of a closed connection deleted writes after its deadline](bug-abandoned-range-delete-after-deadline.md)
 - [Abandoned writes ran late, and destroyed acknowledged ones](bug-abandoned-writes.md)
+- [Aborted scrapes queue queries of the pool](bug-aborted-scrapes-queue-queries.md)
 - [`recover --accept-loss` could give up members of a serving pool](bug-accept-loss-on-live-pool.md)
 - [`recover --accept-loss` accepted a second loss that was never listed](bug-acceptance-of-unlisted-loss.md)
 - [`recover --accept-loss` drops entries of a split that was being rolled back](bug-accepted-loss-drops-overlapped-leaves.md)
+- [`add` admitted a server again and again that the workers could not reach](bug-add-readmits-unreachable-server.md)
 - [`add` succeeded, and the pool never grew](bug-add-without-growth.md)
 - [A thread that a client adds joins another pool](bug-added-thread-other-pool.md)
 - [A server that stopped between its admission and its first epoch saved no image](bug-admitted-server-saves-nothing.md)
 - [`delete --after 7` deleted depot 7](bug-after-includes-leading-fields.md)
+- [Alerts that could not fire](bug-alerts-that-cannot-fire.md)
+- [`trim --older-than 6M` kept six minutes](bug-ambiguous-duration.md)
 - [A holder ran out of answer rings](bug-answer-rings-exhausted.md)
 - [The audit reached no verdict on nested range deletes](bug-audit-nested-range-deletes.md)
 - [A degraded pool lost keys in a second crash, although its evicted servers were running](bug-backups-ignore-former-replicas.md)
+- [A compute server with one bad link blocked the eviction of another server](bug-bad-link-blocks-eviction.md)
 - [A busy worker in a baseline write mode ignored requests for its lock](bug-baseline-mode-ignores-release.md)
+- [A batch over large values took four times the memory bound](bug-batch-over-large-values.md)
 - [A client added no thread for a load of `get_many`](bug-batches-add-no-thread.md)
+- [The batches of one worker starved the single writes of another](bug-batches-starve-single-writes.md)
+- [Batches took the reserve of a full pool, and deletes failed behind them](bug-batches-use-the-reserve.md)
 - [A test of `bench` that failed on a busy machine](bug-bench-test-counts-shared-reads.md)
 - [Block writes over a slow link starved a near writer](bug-block-writes-over-slow-link.md)
 - [`bulk_delete` did not end while inserts continued](bug-bulk-delete-follows-inserts.md)
+- [A cancelled batch blocked its lowest key without end](bug-cancelled-batch-blocks-its-anchor.md)
+- [`serve` drops an intermediate certificate, and refuses valid files](bug-certificate-files-misread.md)
 - [`check` failed while an evicted server was being reset](bug-check-fails-during-reset.md)
 - [`check` reported replica mismatches in a healthy pool](bug-check-false-replica-mismatch.md)
 - [Keys and values that defeat the checksum](bug-checksum-collisions.md)
+- [A client that closed after a change of the members left claims](bug-claims-left-by-close.md)
 - [`close` aborted started batches, loads and bulk deletes](bug-close-aborts-calls.md)
 - [`close` aborted a started scan](bug-close-aborts-scan.md)
 - [A graceful close sometimes left its lease on some members](bug-close-leaves-lease.md)
@@ -164,9 +180,12 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [With a short timeout, `close` ended like a crash](bug-close-with-short-timeout.md)
 - [A multi-key DEL of a closed connection deletes a later acknowledged write](bug-closed-connection-multi-key-delete.md)
 - [In a full pool, pipelined commands failed with a later SET of their key](bug-combined-delete-in-full-pool.md)
+- [`COMMAND INFO` exceeds the memory bound](bug-command-info-exceeds-memory.md)
 - [Concurrent loads computed for longer than a lease](bug-concurrent-loads-outlast-lease.md)
+- [The copy to a new server got that server evicted, again and again](bug-copy-evicts-its-target.md)
 - [A cost test that depends on its seed](bug-cost-test-depends-on-seed.md)
 - [One crash after an exchange of addresses lost keys](bug-crash-after-exchanged-addresses.md)
+- [A cut between two zones evicted the one with more compute servers](bug-cut-evicts-larger-zone.md)
 - [A declined write keeps its route to a freed leaf](bug-declined-write-keeps-route.md)
 - [Delegated overwrites of one key were declined until they timed out](bug-delegated-overwrites-livelock.md)
 - [A delegated write of a closed connection outlived its deadline](bug-delegated-write-outlives-deadline.md)
@@ -177,6 +196,8 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [`add` and `drain` failed from a round trip of 40 ms on](bug-distant-membership-change.md)
 - [The documented stops of a pool](bug-documented-stops.md)
 - [A dropped `bulk_load` overwrote later writes](bug-dropped-load.md)
+- [The loss of the backup hides a write that the primary has dropped](bug-dropped-write-and-lost-backup.md)
+- [`dump` replaced the only copy of newer writes after an accepted rollback](bug-dump-after-accepted-rollback.md)
 - [`dump` replaced the earlier backup after `SIGINT`](bug-dump-after-signal.md)
 - [`dump` replaced a symbolic link that had no target](bug-dump-replaces-link.md)
 - [The test of an interrupted dump failed in a background job](bug-dump-test-inherits-ignored-signal.md)
@@ -184,27 +205,41 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [An unset shell variable made `delete` empty the index](bug-empty-delete-bound.md)
 - [Empty frames cost a memory server 45 MiB per connection](bug-empty-frames-memory.md)
 - [A key returned after a range delete in a shard without a backup](bug-empty-range-delete-without-backup.md)
+- [New encodings broke a pool of two releases](bug-encodings-without-a-level.md)
 - [One ended lease blocks every admission in a large fleet](bug-ended-lease-blocks-admission.md)
 - [`recover` ignored the intact image of an evicted server](bug-evicted-image-ignored.md)
 - [`recover` ignored an evicted member that answered at another address](bug-evicted-member-at-other-address.md)
 - [`drain` succeeded for a server that the pool still needed](bug-eviction-during-drain.md)
 - [Members that exchange addresses split the pool, or lose their data](bug-exchanged-addresses.md)
+- [The entries of a long evicted server won over a newer dump](bug-export-overrides-newer-dump.md)
 - [A graceful restart stopped the pool with a false report of newer data](bug-false-newer-server.md)
 - [A pool with room was reported as full](bug-false-pool-full.md)
 - [A finished range delete timed out](bug-finished-range-delete-times-out.md)
 - [`recover` ignored a former member of which no survivor had a start record](bug-former-member-without-record.md)
 - [The settlement freed a large value that a former primary links](bug-former-primary-links-freed-value.md)
 - [An accepted loss can drop keys of a leaf that was being merged](bug-frozen-leaf-yields-to-old-split.md)
+- [Go-redis runs a pipeline twice on a shared connection](bug-full-duplex-pipeline-runs-twice.md)
+- [Plain writes filled the log ring, which stopped lookups and evicted healthy servers](bug-full-ring-evicts-healthy-servers.md)
+- [After one stall, no batch on a shared key committed again](bug-group-commit-livelock.md)
+- [The client settings of the guide let writes run late or twice](bug-guide-settings-resend.md)
 - [Commands of a half-closed client time out while it reads replies](bug-half-closed-reader-times-out.md)
 - [Held replies of a few connections blocked a whole thread](bug-held-replies-block-thread.md)
+- [Six orders of commands that the first rules of a repair missed](bug-holes-in-repair-rules.md)
 - [A distant reader never got a large value that was overwritten often](bug-hot-large-value-starves-reader.md)
+- [An idempotency key accepted another request](bug-idempotency-hash-collision.md)
 - [Idle connections blocked `/ready`](bug-idle-connections-block-readiness.md)
+- [An idle `serve` stays above its memory bound](bug-idle-serve-keeps-freed-memory.md)
 - [An image could exceed the free space that a start had required](bug-image-exceeds-capacity.md)
+- [Incomplete requests block every client of a thread](bug-incomplete-requests-block-thread.md)
+- [`DBSIZE` and estimates were far off for mixed sizes](bug-inexact-counts.md)
 - [Tests on real time failed intermittently](bug-intermittent-real-time-tests.md)
 - [An interrupted `recover --accept-loss` left lost keys in no list](bug-interrupted-acceptance.md)
 - [Batches and scans of large values timed out in their own queue](bug-large-calls-on-slow-links.md)
+- [A busy key with a large value starved batches, and their readers](bug-large-envelope-on-a-busy-key.md)
+- [Above 1,365 workers, a round of moves stopped all writes](bug-large-fleet-stops-writes.md)
 - [A large MGET waited far beyond its timeout](bug-large-mget-exceeds-timeout.md)
 - [Concurrent swaps of one large value locked its leaf for 8 s](bug-large-value-swaps-lock-leaf.md)
+- [A larger `--capacity` did not grow the pool](bug-larger-capacity-unused.md)
 - [The member that started last was evicted after a restart of the pool](bug-last-member-evicted-after-restart.md)
 - [One request corrupted a pool that had been restored from old images](bug-later-epoch-corrupts-restored-pool.md)
 - [An unsettled leaf that a later eviction makes uncertain loses its entries](bug-leaves-of-two-evictions-exclude-each-other.md)
@@ -213,6 +248,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A long list of lost ranges kept processes from joining](bug-long-loss-record-blocks-joins.md)
 - [Commands of a long pipeline got only a part of their timeout](bug-long-pipeline-times-out.md)
 - [Fault tests that were deleted, loosened or missing](bug-loosened-fault-tests.md)
+- [The list of lost ranges could be skipped or destroyed](bug-loss-list-without-room.md)
 - [Phpredis reported a lost key as absent](bug-lost-key-reads-as-absent-in-phpredis.md)
 - [`recover` listed a bound that `scan` and `delete` refuse](bug-lost-range-bound-too-long.md)
 - [A member at an unrecorded address was never readmitted](bug-member-at-unrecorded-address.md)
@@ -223,31 +259,41 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The commands behind a failed MGET got no reply](bug-no-reply-behind-failed-mget.md)
 - [An observer fails when the epoch changes](bug-observer-meets-new-epoch.md)
 - [One server or observer keeps other processes out](bug-odd-server-blocks-join.md)
+- [`recover` and `check` said `ok` for a pool that did not serve every key](bug-ok-without-service.md)
+- [A second, older dump brought deleted keys back](bug-older-dump-restores-deleted-keys.md)
 - [Six deviations in messages, exit statuses and escaping](bug-output-deviations.md)
 - [Overlapping batches deadlocked and timed out](bug-overlapping-batches-deadlock.md)
 - [An overload with many depots misdirected more reads](bug-overload-misdirects-reads.md)
 - [Shorter overwrites used up the reserve of a full pool](bug-overwrites-use-reserve.md)
+- [A server ignored the memory limit of its own cgroup](bug-own-cgroup-limit-ignored.md)
 - [The layout of many leaves in one poll could outlast a lease](bug-packing-outlasts-lease.md)
+- [Four faults of the parcel examples](bug-parcel-examples.md)
 - [Partial failures of one link kept the whole pool unusable](bug-partial-network-failures.md)
 - [A graceful close gave the large writes of others an unknown outcome](bug-partly-consumed-request.md)
 - [A pending eviction turned one crash into a loss](bug-pending-eviction.md)
 - [`recover` reported success just before the pool stopped](bug-pending-recovery-ignored.md)
 - [Go-redis could run a pipeline twice](bug-pipeline-resent-after-tryagain.md)
+- [A pipeline of large batches was half refused](bug-pipelined-batches-refused.md)
 - [A prompt half-close cancels commands if the server is delayed by 30 ms](bug-prompt-half-close-cancelled.md)
 - [A `put_many` of large values lost its lease on a slow link](bug-put-many-loses-lease.md)
 - [Range deletes timed out behind long ones of other ranges](bug-queued-range-deletes-time-out.md)
 - [A range delete that waited only for a cancelled one did not start](bug-range-delete-behind-cancelled-one.md)
 - [Range deletes timed out while they merged](bug-range-deletes-time-out-in-merges.md)
 - [A `Worker` that was polled every 600 ms lost its lease](bug-rarely-polled-worker-loses-lease.md)
+- [Transactions that only read fill the pool](bug-read-only-batches-fill-pool.md)
+- [A transaction of reads makes `recover` serve old values](bug-read-token-overwrites-saved-marker.md)
 - [A read behind a long chain of leaves depended on their holder](bug-read-waits-for-holder.md)
 - [A restarted server waited for the end of a rebalancing](bug-readmission-during-rebalancing.md)
 - [Commit marks stalled reads and writes after a failover](bug-reads-wait-for-stale-marks.md)
 - [A stopped memory server that could not save answered `/ready` with 200](bug-ready-after-failed-save.md)
+- [`/ready` permitted a restart while a zone was lost](bug-ready-during-outage.md)
 - [`recover --force` failed without a free extent](bug-recover-without-room.md)
 - [`recover` discards leaves that may be correct](bug-recovery-discards-unproven-leaves.md)
 - [`recover` left shards without a backup although all backups fit](bug-recovery-leaves-shards-without-backup.md)
 - [`recover` erased the inner nodes of a full pool and could not rebuild them](bug-recovery-of-full-pool.md)
 - [`recover` lost its lease in the resize of a hash map](bug-recovery-outlasts-lease.md)
+- [Keys of acknowledged batches got their previous values after a loss](bug-recovery-undoes-batches.md)
+- [A refused `WATCH` or `EXEC` breaks a pooled connection](bug-refusal-breaks-pooled-connection.md)
 - [A refusal from an earlier epoch](bug-refusal-from-earlier-epoch.md)
 - [A refused `recover` listed keys that a forced one kept](bug-refusal-ignores-copied-groups.md)
 - [`recover` called a healthy pool corrupt](bug-refusal-reports-corruption.md)
@@ -255,46 +301,70 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A refused `HELLO` authenticated its connection](bug-refused-hello-authenticates.md)
 - [In a full pool, refused inserts ended the lease of a healthy server](bug-refused-inserts-end-lease.md)
 - [Go-redis and Predis returned the value of another key after a refused `MULTI`](bug-refused-multi-shifts-replies.md)
+- [A server confirmed writes into an image that had been removed](bug-removed-image-confirms-writes.md)
+- [`restore --ranges` after the acceptance brought deleted keys back](bug-repair-after-acceptance.md)
+- [A repeated batch removed the intents of its earlier attempt one at a time](bug-repeated-batch-settles-serially.md)
 - [`add --replace` succeeded without the new server](bug-replace-without-new-server.md)
-- [Replicas that differ after the upgrade of an interrupted move](bug-replicas-differ-after-upgrade.md)
+- [`add --replace` with an existing member gave up the reserve](bug-replacement-gives-up-reserve.md)
+- [The recommended ingestion could not be replayed after a loss](bug-replay-after-loss.md)
+- [Replicas that differed after the upgrade of an interrupted move](bug-replicas-differ-after-upgrade.md)
 - [After a pause, an expired write destroyed later acknowledged writes](bug-reply-used-with-earlier-time.md)
 - [Stock clients run a write twice after a lost connection](bug-resent-writes.md)
+- [`RESET` restarts the time to authenticate](bug-reset-extends-login.md)
 - [One thread of `serve` took four times its memory bound](bug-resp-memory-bound.md)
+- [A restart with another zone name put both copies into one rack](bug-restart-changes-zone.md)
 - [A dump with long key prefixes and one cluster of large values did not fit](bug-restore-misses-heavy-block.md)
 - [A dump that does not fit into a pool of the same size](bug-restore-needs-more-space.md)
 - [The dump of a full pool with mixed value sizes did not fit](bug-restore-of-mixed-sizes.md)
 - [`restore` loaded a file that it had not verified](bug-restore-of-unverified-file.md)
+- [A new pool served clients while `restore` verified its file](bug-restore-serves-empty-pool.md)
 - [A pool without a reserve gave up the copies on a returning server](bug-returning-server-reset.md)
+- [The return of a server stopped a pool that had every write](bug-returning-server-stops-pool.md)
 - [The rollback of a crashed worker delayed unrelated writes during a re-replication](bug-rollback-copies-delay-writes.md)
 - [A rolling restart fails writes](bug-rolling-restart-without-readiness.md)
 - [A scan behind rolling deletes never ends](bug-scan-behind-rolling-deletes.md)
+- [Cursors of `SCAN` exceeded 2^53](bug-scan-cursor-above-double.md)
 - [With a small `with_max_pending`, a lone scan failed as overloaded](bug-scan-exceeds-pending-limit.md)
 - [The pages of a scan stayed small after large values](bug-scan-pages-stay-small.md)
+- [`SCAN MATCH` stops its thread for seconds](bug-scan-pattern-stalls-thread.md)
 - [A scan behind rolling deletes outlasted its deadline](bug-scan-restart-exceeds-bound.md)
+- [The scheduled dump failed for good after a repair](bug-scheduled-dump-after-repair.md)
 - [Ended leases take every scratch slot](bug-scratch-slots-exhausted.md)
 - [Two decisions did not wait for the search of all addresses](bug-search-omits-addresses.md)
 - [A second loss just after an eviction lists leaves of shards without a backup](bug-second-loss-just-after-eviction.md)
 - [Servers that a recovery had given up went on as a second pool beside an empty server](bug-second-pool-beside-empty-server.md)
 - [One stop counted as two signals, so a failed save discarded the pool](bug-second-signal-discards-memory.md)
 - [A second graceful stop made the pool give up an intact copy](bug-second-stop-during-admission.md)
+- [A seed lost a server of a pool of two](bug-seed-with-late-eviction.md)
 - [`SIGKILL` to all memory servers left no image](bug-servers-end-without-image.md)
 - [Pauses of a whole machine ended healthy sessions](bug-session-loop-after-pauses.md)
+- [A short read at a start made an intact image count as damaged](bug-short-read-damages-image.md)
 - [A graceful stop lost the replies to applied writes](bug-shutdown-loses-replies.md)
+- [A command in a container ignored `SIGINT` and `SIGTERM`](bug-signals-in-a-container.md)
+- [A server with slow syncs was readmitted to a healthy pool](bug-slow-disk-readmitted.md)
 - [Some slow workers kept their hot leaves](bug-slow-holders.md)
 - [A slow majority below 250 ms kept its hot leaves](bug-slow-majority-below-threshold.md)
+- [A target that became slow during a move ended the sessions of its copiers](bug-slow-mirror-ends-sessions.md)
 - [A process on a slow link stopped all writes during a move](bug-slow-mover-stops-writes.md)
 - [A slow worker learned that it was late only by stalling a fast one](bug-slow-sender-not-late.md)
 - [A slow memory server was evicted and readmitted every few seconds](bug-slow-server-readmitted-repeatedly.md)
+- [The snapshots of read transactions stall all writes after a fault](bug-snapshot-suspends-writes-for-long.md)
+- [The tables of snapshots were outside their limit on memory](bug-snapshot-tables-exceed-limit.md)
 - [A socket that was accepted at shutdown could miss its close](bug-socket-accepted-at-shutdown.md)
+- [A sparse copy of an image was not allocated](bug-sparse-image-not-allocated.md)
 - [A stale forecast sends lookups to the lock](bug-stale-forecast.md)
 - [Old answers were taken for new ones](bug-stale-mailbox-answers.md)
+- [The delayed cleanup of an aborted batch undid an acknowledged write](bug-stale-removal-of-an-intent.md)
 - [A write follows a stale route to a hot leaf 48 times](bug-stale-route-to-hot-leaf.md)
 - [A write waited for the shard of a leaf that no longer had its key](bug-stale-route-to-unwritable-leaf.md)
 - [After `recover`, a running compute server wrote to an unlinked leaf](bug-stale-tail-after-recovery.md)
+- [A server with a stalled disk stayed a member, and no client could join](bug-stalled-disk-not-evicted.md)
 - [A start deleted an image that it had not loaded](bug-start-deletes-damaged-image.md)
 - [A start deleted its image and exited if one `fsync` failed](bug-start-deletes-image.md)
 - [A new server could be taken for an old image](bug-start-record-collision.md)
 - [An overloaded machine ended the leases of its holders](bug-starved-holders-lose-leases.md)
+- [The steps of a finished batch counted toward the limit of pending operations](bug-steps-count-as-pending.md)
+- [A graceful stop applies half of a transaction](bug-stop-divides-transaction.md)
 - [A sweep could end a scan over many empty leaves](bug-sweep-ends-long-scan.md)
 - [The sweep freed the claims of a released lease that a former member links](bug-sweep-frees-claims-of-released-lease.md)
 - [A test reached the server of another test](bug-test-cluster-port-reuse.md)
@@ -302,8 +372,12 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A `blocking::Client` in a `thread_local!` aborted the application](bug-thread-local-client-aborts.md)
 - [A thread that could not start cost a memory server its image](bug-thread-start-discards-image.md)
 - [After an expired command, the next pipeline of the connection fails at once](bug-timeout-after-expired-command.md)
+- [A TLS `close_notify` turns the cancellation of commands off](bug-tls-close-notify-keeps-commands.md)
+- [TLS 1.2 drops a long connection, and the refusal at the limit is not encrypted](bug-tls-record-limit-and-refusal.md)
 - [`recover`, `check` and `restore` lost their lease on a slow link](bug-tools-on-slow-links.md)
 - [On a very slow link, writes of large values ended one session after another](bug-transfer-ends-every-session.md)
+- [`trim` took any 8 bytes for a timestamp](bug-trim-with-wrong-layout.md)
+- [Trusting a single survivor discarded the list of lost ranges](bug-trust-accepts-lost-ranges.md)
 - [Large delegated writes piled up in their stream](bug-unbounded-request-backlog.md)
 - [A copier ignored the result of its last swap](bug-unchecked-copy-word.md)
 - [Stalls that were not reproduced](bug-unexplained-stalls.md)
@@ -320,4 +394,5 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Copies of old images on all members rolled the pool back](bug-used-image-loaded-again.md)
 - [Waiting operations of a few connections blocked a whole thread](bug-waiting-operations-block-reads.md)
 - [Waits for free nodes added up to a short timeout](bug-waits-for-nodes-add-up.md)
+- [After a suspend, `serve` applies an abandoned write](bug-write-after-suspend.md)
 - [Wrong answers that the benchmark reported](bug-wrong-answers-of-benchmarks.md)

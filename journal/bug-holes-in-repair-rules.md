@@ -11,7 +11,7 @@
 | The newer of two undated dumps could not replace the older. | No command forgot the source. | `restore --abandon` does. |
 | A stale report with the advised `--overwrite` filled only the first ranges. | The advice was that for an accepted loss. | While ranges are lost, only the current report is taken. |
 
-**What remains.** A rollback within one epoch is not detected. If release 0.6.0 has listed the loss and restored an export file, its entries look like surviving ones and stay. `restore` warns, and `--overwrite` replaces them.
+**What remains.** A rollback within one epoch is not detected. If commit `55b4b4f5` has listed the loss and restored an export file, its entries look like surviving ones and stay. `restore` warns, and `--overwrite` replaces them.
 
 **Test.** `a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range`, `a_loss_that_follows_the_repair_is_not_accepted_without_another`, `the_newest_dump_fills_the_lost_ranges_in_any_order` and `a_repair_refuses_files_of_another_pool_or_loss`
 

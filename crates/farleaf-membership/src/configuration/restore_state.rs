@@ -35,7 +35,7 @@ pub struct RestoreState {
     /// The owner of the last restore that has filled a new pool. By this, an owner tells its own last
     /// step from that of a restore which has replaced it. After a repair, it is [`Repair::source_time_ms`] instead.
     pub finished_owner: Option<u64>,
-    /// The other fields of the [`Repair`], which has no field of its own because release 0.6.0 must compute the same
+    /// The other fields of the [`Repair`], which has no field of its own because commit `55b4b4f5` must compute the same
     /// configurations. That release stores the last `salvage_epoch` whose ranges it has filled from a complete dump.
     pub repair_word: u64,
 }

@@ -2,7 +2,7 @@
 //!
 //! The encoding is a sequence of fences, each after its length in 2 bytes. Each pair is a range, in ascending order,
 //! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the two epochs.
-//! Release 0.6.0 writes none, so its ranges are all mixed. It ignores that fence and the repetitions.
+//! Commit `55b4b4f5` writes none, so its ranges are all mixed. It ignores that fence and the repetitions.
 
 use farleaf_membership::Configuration;
 

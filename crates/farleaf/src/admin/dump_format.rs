@@ -14,7 +14,7 @@ const MAGIC: [u8; 12] = *b"FARLEAF-DUMP";
 const PREAMBLE_BYTES: u64 = 16;
 /// From version 3 on, the four words of a [`DumpOrigin`] and their checksum follow the preamble.
 const ORIGIN_BYTES: usize = 32;
-/// The flag shares a word with the low bits of the epoch and with the time. Release 0.6.0 writes zeros for those,
+/// The flag shares a word with the low bits of the epoch and with the time. Commit `55b4b4f5` writes zeros for those,
 /// and ignores them.
 const EPOCH_BITS: u32 = 20;
 const EPOCH_MASK: u64 = (1 << EPOCH_BITS) - 1;
