@@ -18,6 +18,8 @@ const SEND_CHUNK_BYTES: usize = 256 << 10;
 const STREAMING_INPUT_BYTES: usize = 256 << 10;
 /// One turn receives at most this much input that it cannot start yet.
 const MAX_AHEAD_BYTES_PER_TURN: usize = 1 << 20;
+/// The input that a TLS connection receives to find a `close_notify` takes at most this fraction of its grant.
+const TLS_AHEAD_GRANT_DIVISOR: usize = 4;
 /// The least room of an admitted connection that has nothing in progress. It covers any one entry.
 const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
 /// The same if it is not admitted, for commands that start no operation.
@@ -92,6 +94,10 @@ impl Connection {
             turn.grant.is_admitted[Lane::Delete as usize] = false;
         }
         self.discard_expired_request(turn.grant);
+        // This precedes the commands, which could take all of the room in every turn.
+        if let length @ 1.. = self.get_tls_ahead_length(turn.grant) {
+            self.liveness.record_receive(self.socket.receive_ahead(length)?);
+        }
         let mut room = self.create_room(turn);
         let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
         let was_request_blocked = self.incomplete_length > 0 && self.needs_exemption(turn.grant);
@@ -113,6 +119,7 @@ impl Connection {
         self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
         self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
         if self.receive_for_proof(&mut room, turn)?
+            || self.get_tls_ahead_length(turn.grant) > 0
             || self.can_continue(stop_reason, &room, free_bytes)
             // The request has been completed within its buffer, and gets room in the next turn.
             || (was_request_blocked && !self.needs_exemption(turn.grant))
@@ -141,6 +148,22 @@ impl Connection {
         }
         self.is_stalled = false;
         self.send_replies(turn.buffer)
+    }
+
+    /// Returns how much input a TLS connection must receive although its commands cannot start yet. A `close_notify`
+    /// raises no hangup event, and its sender may still acknowledge replies, so only a receive shows it.
+    #[inline]
+    fn get_tls_ahead_length(&self, grant: Grant) -> usize {
+        if self.socket.get_tls().is_none()
+            || !self.is_backlogged
+            || !self.socket.can_receive_ahead()
+        {
+            return 0;
+        }
+        (self.pipeline.get_limits().input_bytes.min(grant.allowed_bytes / TLS_AHEAD_GRANT_DIVISOR))
+            .saturating_sub(self.socket.get_received_length())
+            .min(grant.allowed_bytes.saturating_sub(self.get_used_bytes()))
+            .min(MAX_AHEAD_BYTES_PER_TURN)
     }
 
     /// Returns whether the kernel has input that waits behind a long write.

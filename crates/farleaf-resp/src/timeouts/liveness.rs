@@ -6,6 +6,9 @@
 //! A missing end of the stream proves nothing while it can wait in the client's kernel, behind input
 //! that this server has no room for. An end of the stream may be that of a client that still reads.
 //! In both cases only replies give proof, because a closed socket answers them with a reset.
+//!
+//! A TLS client can send `close_notify` and keep its socket, which acknowledges replies. So its connection receives
+//! ahead as far as its memory allows (journal/bug-tls-close-notify-behind-pipeline.md).
 
 use std::io;
 use std::time::{Duration, Instant};

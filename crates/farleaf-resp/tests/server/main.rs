@@ -12,5 +12,6 @@ mod shutdown;
 mod snapshots;
 mod stock_clients;
 mod support;
+mod tls;
 mod transactions;
 mod users;
