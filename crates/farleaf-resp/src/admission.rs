@@ -39,7 +39,7 @@ const UNAUTHENTICATED_DIVISOR: usize = 16;
 pub(crate) struct Account {
     index: usize,
     pub(crate) used_bytes: usize,
-    /// All of those if its client has not authenticated, and otherwise 0.
+    /// All of those if its client has never authenticated, and otherwise 0.
     pub(crate) unauthenticated_bytes: usize,
     pub(crate) running: RunningOperations,
     /// The latest turn that began with no backlog of commands.

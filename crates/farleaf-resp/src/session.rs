@@ -22,6 +22,8 @@ pub(crate) struct Session {
     pub(crate) protocol: Protocol,
     /// Since when the client has had to send the password, unless it has.
     pub(crate) unauthenticated_since: Option<Instant>,
+    /// Whether it has sent a valid password, also before a `RESET`.
+    pub(crate) has_logged_in: bool,
     role: Role,
     transaction: TransactionState,
     pub(crate) snapshots: Snapshots,
@@ -38,6 +40,7 @@ impl Session {
             client: shared.clients.add_client(address),
             protocol: Protocol::default(),
             unauthenticated_since: None,
+            has_logged_in: false,
             role: Role::ReadOnly,
             transaction: TransactionState::None,
             snapshots: Snapshots::default(),
@@ -281,7 +284,7 @@ impl Session {
             return Err(Refusal::WrongPassword);
         };
         self.set_user(name.unwrap_or(DEFAULT_USER), role);
-        self.unauthenticated_since = None;
+        (self.unauthenticated_since, self.has_logged_in) = (None, true);
         Ok(())
     }
 

@@ -88,7 +88,9 @@ impl EventLoop {
             (connection.get_used_bytes(), connection.get_oversized_bytes(grant));
         let (read_start, account) = (connection.get_large_read_start(), &mut connection.account);
         self.admission.set_used_bytes(account, used_bytes);
-        self.admission.set_authenticated(account, is_authenticated);
+        // After a `RESET`, the memory may still be that of the commands before it.
+        let has_logged_in = connection.pipeline.session.has_logged_in;
+        self.admission.set_authenticated(account, is_authenticated || has_logged_in);
         self.admission.set_large_reply(account, oversized_bytes, read_start);
         if self.admission.has_large_buffers() {
             self.shared.has_large_buffers.store(true, Relaxed);

@@ -96,6 +96,20 @@ fn unauthenticated_connections_share_a_small_budget_and_the_largest_are_closed()
 }
 
 #[test]
+fn the_replies_before_a_reset_do_not_count_toward_the_budget_of_unauthenticated_connections() {
+    let fixture = Fixture::start_with(|options| {
+        options.password = Token::new("secret");
+        options.max_buffered_bytes_per_thread = 16 << 20;
+    });
+    let (mut client, value) = (fixture.connect(), "v".repeat(60_000));
+    client.check_script(&[("AUTH secret", "+OK"), (&format!("SET large {value}"), "+OK")]);
+    client.send("GET large\r\n".repeat(50) + "RESET\r\nGET large\r\n");
+    (0..50).for_each(|_| assert!(client.receive_reply() == format!("{value:?}")));
+    assert_eq!(client.receive_reply(), "+RESET");
+    assert!(client.receive_reply().starts_with("-NOAUTH"));
+}
+
+#[test]
 fn command_info_refuses_more_names_than_its_limit() {
     Fixture::start()
         .connect()
