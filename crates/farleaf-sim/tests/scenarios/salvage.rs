@@ -3,6 +3,7 @@
 mod allocations;
 mod batches;
 mod claimed_leaves;
+mod divided_batches;
 mod double_losses;
 mod former_members;
 mod interruptions;

@@ -1,0 +1,58 @@
+//! Leaves without downlinks whose keys share more bytes than a header has of its low fence.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farleaf_pool::layout::NodeId;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, Crash, LOCK_RECOVERY_TIME};
+
+use crate::support::{create_key, create_options, execute_all, visit_lock_words};
+
+const KEY_COUNT: u64 = 4000;
+
+/// Kills a holder with at least 200 unposted leaves, and returns the time until another worker has read keys in them.
+fn measure_lookups(prefix: &[u8]) -> Duration {
+    let create_prefixed_key = |index| [prefix, &create_key(index)].concat();
+    let create_insert = |index| create_put(&create_prefixed_key(index), b"");
+    let mut options = create_options(Some(16), 4);
+    options.network.round_trip = Duration::from_millis(20);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    options.engine.timeout = Duration::from_secs(30);
+    let mut cluster = Cluster::new(1, options);
+    let [holder, reader] = cluster.connect_workers(2)[..] else { unreachable!() };
+    execute_all(&mut cluster, holder, (0..100).map(create_insert));
+    // The holder inserts no downlink while the root, which is the only parent, is locked.
+    let lease = cluster.get_lease(reader).unwrap().0;
+    cluster.run_for(Duration::from_secs(2));
+    visit_lock_words(&cluster, NodeId(1), |word| word.store(lease, Relaxed));
+    execute_all(&mut cluster, holder, (100..KEY_COUNT).map(create_insert));
+    visit_lock_words(&cluster, NodeId(1), |word| word.store(0, Relaxed));
+    cluster.kill_host(holder, Crash::Immediate);
+    let killed_at = cluster.network.get_time();
+    let keys = (200..KEY_COUNT).step_by(400).map(create_prefixed_key);
+    execute_all(&mut cluster, reader, keys.map(|key| create_get(&key)));
+    let duration = cluster.network.get_time() - killed_at;
+    cluster.run_for(Duration::from_secs(60));
+    let repaired_count = cluster.network.get_event_count("linked_node_repaired");
+    assert!(repaired_count >= 200, "repaired_count is {repaired_count}");
+    assert_eq!(cluster.finish().entries, KEY_COUNT);
+    duration
+}
+
+#[test]
+fn lookups_of_keys_with_a_short_prefix_finish_in_2_s_after_a_crash() {
+    let duration = measure_lookups(b"d1");
+    assert!(duration <= LOCK_RECOVERY_TIME, "duration is {duration:?}");
+}
+
+/// See journal/bug-long-prefix-after-crash.md.
+#[test]
+#[should_panic(expected = "known issue: a long prefix takes a round trip per unposted leaf")]
+fn lookups_of_keys_with_a_long_prefix_finish_in_2_s_after_a_crash() {
+    let duration = measure_lookups(b"tenant/0f8fad5b-d9cb-469f-a165-70867728950e/");
+    assert!(
+        duration <= LOCK_RECOVERY_TIME,
+        "known issue: a long prefix takes a round trip per unposted leaf: duration is {duration:?}"
+    );
+}
