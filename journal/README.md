@@ -120,15 +120,20 @@ Each entry records one decision or one bug as it was at the time, with the optio
 ## Open bugs
 
 - [Open bug: an anchor in a shard without a backup blocks keys of other shards](bug-anchor-without-a-backup.md)
+- [A batch that a lost range divides stays partly applied](bug-batch-divided-by-lost-range.md)
 - [A write that has timed out in a connected client can still run](bug-client-timeout-below-server.md)
 - [Inserts of a closed loop take more round trips](bug-closed-loop-insert-latency.md)
 - [The 2 s bound on locks has conditions](bug-conditions-of-lock-bound.md)
+- [A leaf with a backlog never commits its highest keys](bug-high-key-in-backlog.md)
+- [A holder keeps an idle leaf locked for four times the pause of a sender](bug-idle-locks-after-paused-sender.md)
 - [Inserts wait for seconds while a member has 150 to 350 ms of delay](bug-inserts-with-slow-member.md)
 - [Writes to a shared key time out before a lag is detected](bug-lagging-worker-on-shared-key.md)
 - [An overloaded `serve` replies late on a busy host](bug-late-replies-on-busy-host.md)
 - [A worker that was paused under load does not catch up](bug-late-worker-never-catches-up.md)
 - [A healthy RESP test lost its lease once](bug-lease-lost-in-a-resp-test.md)
+- [Splits size their leaves by the first values](bug-leaves-sized-by-first-values.md)
 - [A write exceeded the 2 s bound after one cut](bug-lock-bound-after-one-cut.md)
+- [After a crash, keys with a long common prefix are unavailable for many seconds](bug-long-prefix-after-crash.md)
 - [A lookup just before a running range delete can take 62 round trips](bug-lookup-beside-range-delete.md)
 - [`recover` could lead to old values without an accepted loss](bug-old-data-after-recovery.md)
 - [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
@@ -138,6 +143,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A slow worker cannot change a hot key visibly](bug-slow-worker-on-hot-key.md)
 - [During a re-replication, lock words can name an ended lease for more than 2 s](bug-stale-locks-await-copies.md)
 - [A throttled memory server was not always named within 10 s](bug-throttled-server-not-named.md)
+- [A write above a steady ascending run is postponed until it times out](bug-write-above-steady-run.md)
 
 ## Other bugs
 
@@ -310,6 +316,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Replicas that differed after the upgrade of an interrupted move](bug-replicas-differ-after-upgrade.md)
 - [After a pause, an expired write destroyed later acknowledged writes](bug-reply-used-with-earlier-time.md)
 - [Stock clients run a write twice after a lost connection](bug-resent-writes.md)
+- [`RESET` behind large replies closes the connection](bug-reset-behind-large-replies.md)
 - [`RESET` restarts the time to authenticate](bug-reset-extends-login.md)
 - [One thread of `serve` took four times its memory bound](bug-resp-memory-bound.md)
 - [A restart with another zone name put both copies into one rack](bug-restart-changes-zone.md)
@@ -372,6 +379,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A `blocking::Client` in a `thread_local!` aborted the application](bug-thread-local-client-aborts.md)
 - [A thread that could not start cost a memory server its image](bug-thread-start-discards-image.md)
 - [After an expired command, the next pipeline of the connection fails at once](bug-timeout-after-expired-command.md)
+- [A TLS `close_notify` behind a pipeline cancels nothing](bug-tls-close-notify-behind-pipeline.md)
 - [A TLS `close_notify` turns the cancellation of commands off](bug-tls-close-notify-keeps-commands.md)
 - [TLS 1.2 drops a long connection, and the refusal at the limit is not encrypted](bug-tls-record-limit-and-refusal.md)
 - [`recover`, `check` and `restore` lost their lease on a slow link](bug-tools-on-slow-links.md)
