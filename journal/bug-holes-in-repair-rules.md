@@ -16,3 +16,5 @@
 **Test.** `a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range`, `a_loss_that_follows_the_repair_is_not_accepted_without_another`, `the_newest_dump_fills_the_lost_ranges_in_any_order` and `a_repair_refuses_files_of_another_pool_or_loss`
 
 The same test found that the restore can lack room in a full pool with long keys, since the list takes about 100 nodes there. Nothing is lost, and the runbook now adds a server first.
+
+A second independent, model-run test found that a trusted rollback is not detected beside a dump without a time either, such as one of format 2: about 3,900 of 28,000 keys stayed old, and the acceptance said `ok`. Refusing every such dump would refuse all dumps of earlier releases. The list could instead record that old data was trusted, and then refuse any dump that is not known to be older. That is not built, and has no test. A streamed dump also does not end the refusal of scheduled dumps.

@@ -12,3 +12,5 @@ The first version discarded each sample that was too small, and took 519 verbs i
 Leaves that are too rare to appear in a sample still escape it, so the error is only usually within 5%.
 
 The test is `a_count_of_mixed_sizes_is_exact_up_to_its_limit_and_close_beyond`.
+
+**Cost.** In one run of an independent, model-run test, `DBSIZE` of 2.5 million keys took 0.2 s instead of under 0.01 s on loopback, and 3.2 s instead of 0.3 s at 25 ms of latency. 286 of its 300 estimates were within 5%.

@@ -51,4 +51,4 @@ Skipping the comparison of steps for a holder with a long series of pauses gave 
 The bound is still missed after the later change that keeps the lock of a tail for longer: 3 of 30 pause lengths from 100 to 245 ms exceed 2 s, with 2.28 s at 200 ms. Without that change 2 of them do, so known issue B1 stays. With overlaps only for commits of 16 operations, all 150 lengths from 100 to 249 ms passed. We do not know why, so the issue stays listed without a reproducer.
 
 The pool of that test was full from about 1.2 s into the pauses, which nobody had noticed: thousands of its inserts were refused. After an unrelated change one pause length took 2.26 s, and a trace showed that the locks were free after 1.26 s. The insert then waited, as designed, for other workers to return their unused nodes, and did not wait for a lock.
-The test now has a pool of four times the size, and requires that no insert finds it full. With that pool, 149 of the 150 lengths stay below 1.8 s, and one takes 4.7 s. Its locks were free after 1.25 s too, but one insert of the new holder then starved while that holder served the paused senders. We did not trace why. Which length fails changes with the code, so B1 still has no test that is expected to fail.
+The test now has a pool of four times the size, and requires that no insert finds it full. With that pool, 149 of the 150 lengths stay below 1.8 s, and one takes 4.7 s. Its locks were free after 1.25 s too, but one insert of the new holder then starved while that holder served the paused senders. We did not trace why. Which length fails changes with the code, so the expected failure searches all 150.

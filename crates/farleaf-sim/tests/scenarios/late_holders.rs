@@ -228,6 +228,28 @@ fn measure_paused_workers(pause_ms: u64) -> Duration {
     measure_paused_holder(create_holders(4, Some(4)), &[pause_ms], Duration::from_micros(1100))
 }
 
+/// As [`measure_paused_workers`], in a pool that does not fill.
+fn measure_paused_workers_with_room(pause_ms: u64) -> Duration {
+    let (mut cluster, workers) = create_holders_in(create_options(Some(4), 128), 4);
+    let longest = measure_pauses(&mut cluster, &workers, &[pause_ms], Duration::from_micros(1100));
+    // In a full pool an insert fails without a lock, or waits for nodes instead of one.
+    assert_eq!(cluster.network.get_event_count("pool_full"), 0);
+    longest
+}
+
+/// Each length takes seconds, so the search starts at the last one that failed (journal/bug-pauses-below-lease-time.md).
+#[test]
+#[should_panic(expected = "known issue: paused workers delay an insert")]
+fn four_workers_delay_no_insert_of_another_for_2_s_whatever_the_length_of_their_pauses() {
+    for pause_ms in (214..250).chain(100..214) {
+        let longest = measure_paused_workers_with_room(pause_ms);
+        assert!(
+            longest < LOCK_RECOVERY_TIME,
+            "known issue: paused workers delay an insert for {longest:?} at {pause_ms} ms"
+        );
+    }
+}
+
 #[test]
 fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
     let latencies = [100, 150, 200, 240, 400, 950].map(measure_paused_workers);
@@ -237,14 +259,7 @@ fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
 /// With these pauses, a worker locks the leaves just after the leases of the others have been revoked.
 #[test]
 fn four_paused_workers_that_take_turns_on_a_lock_delay_no_insert_of_another_for_2_s() {
-    let latencies = [112, 184, 238].map(|pause_ms| {
-        let (mut cluster, workers) = create_holders_in(create_options(Some(4), 128), 4);
-        let longest =
-            measure_pauses(&mut cluster, &workers, &[pause_ms], Duration::from_micros(1100));
-        // In a full pool an insert fails without a lock, or waits for nodes instead of one.
-        assert_eq!(cluster.network.get_event_count("pool_full"), 0);
-        longest
-    });
+    let latencies = [112, 184, 238].map(measure_paused_workers_with_room);
     assert!(latencies.iter().all(|&it| it < LOCK_RECOVERY_TIME), "{latencies:?}");
 }
 
