@@ -286,3 +286,40 @@ fn a_batch_of_reads_beside_a_writer_waits_for_no_delayed_member_without_its_keys
     };
     assert!((0..4).any(is_prompt), "known issue: a batch of reads waits for every member");
 }
+
+/// Every batch and every snapshot for a dump must succeed, the latter perhaps after a refusal.
+#[test]
+#[should_panic(expected = "known issue: batches take all reserved snapshots")]
+fn the_batches_of_many_workers_leave_snapshots_for_dumps() {
+    let mut options = create_options(None, 64);
+    options.network.round_trip = Duration::from_millis(10);
+    let mut cluster = Cluster::new(1, options);
+    let [writer, dumper] = [(); 2].map(|()| cluster.connect_worker());
+    let readers = cluster.connect_workers(32);
+    let keys = [0, 1].map(create_key);
+    execute_all(&mut cluster, writer, keys.iter().map(|key| create_put(key, b"value")));
+    let _kept = [(); MAX_LOW_PRIORITY_SNAPSHOTS]
+        .map(|()| cluster.execute(writer, Request::CreateLowPrioritySnapshot).unwrap());
+    cluster.take_completions().for_each(drop);
+    let mut read_tags = vec![None; readers.len()];
+    let (mut full_round_count, round_count) = (0, 1000);
+    for round in 0..round_count {
+        cluster.submit(writer, create_put(&create_key(2), &create_value(round)));
+        for (&reader, tag) in readers.iter().zip(&mut read_tags) {
+            if tag.is_none_or(|it| !cluster.is_pending(it)) {
+                *tag = Some(cluster.submit(reader, create_read_batch(&keys)));
+            }
+        }
+        if round % 100 == 50 {
+            cluster.submit(dumper, Request::CreateSnapshot);
+        }
+        cluster.run_for(Duration::from_millis(10));
+        assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
+        let memory = cluster.network.get_memory(cluster.get_servers()[0]).unwrap();
+        full_round_count += u64::from(memory.measure_snapshots().0 == MAX_SNAPSHOTS);
+    }
+    assert!(
+        full_round_count < round_count / 10,
+        "known issue: batches take all reserved snapshots, full_round_count={full_round_count}"
+    );
+}
