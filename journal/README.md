@@ -287,6 +287,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Range deletes timed out while they merged](bug-range-deletes-time-out-in-merges.md)
 - [A `Worker` that was polled every 600 ms lost its lease](bug-rarely-polled-worker-loses-lease.md)
 - [Transactions that only read fill the pool](bug-read-only-batches-fill-pool.md)
+- [Batches of reads can take all snapshots that are reserved for dumps](bug-read-only-batches-take-reserved-snapshots.md)
 - [A transaction of reads makes `recover` serve old values](bug-read-token-overwrites-saved-marker.md)
 - [A read behind a long chain of leaves depended on their holder](bug-read-waits-for-holder.md)
 - [A restarted server waited for the end of a rebalancing](bug-readmission-during-rebalancing.md)

@@ -31,7 +31,6 @@ use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
 use super::pool_identity::PoolIdentity;
 use super::report::Report;
-use super::slots::retain_slots;
 use super::starts::KnownStarts;
 use super::veto::Veto;
 
@@ -205,7 +204,7 @@ impl Joiner {
         lease: Rc<Lease>,
         reclaim_slots: &impl AsyncFn(&Rc<Lease>, LeaseId),
     ) -> Result<Rc<Lease>, JoinError> {
-        let error = match lease.run_with_heartbeats(retain_slots(self, &lease, reclaim_slots)).await
+        let error = match lease.run_with_heartbeats(self.retain_slots(&lease, reclaim_slots)).await
         {
             Ok(Ok(())) => return Ok(lease),
             Ok(Err(error)) => error,

@@ -70,54 +70,58 @@ impl Lease {
     }
 }
 
-/// Makes the slots of `lease` outlast it, unless they are needed for other leases. If only ended leases
-/// are in the way, it calls `reclaim_slots` with one of them for the next attempt.
-pub(super) async fn retain_slots(
-    joiner: &Joiner,
-    lease: &Rc<Lease>,
-    reclaim_slots: &impl AsyncFn(&Rc<Lease>, LeaseId),
-) -> Result<(), JoinError> {
-    let refuse = |member: usize| {
-        Err(JoinError::NoFreeSlot { address: lease.links[member].get_address().to_owned() })
-    };
-    let is_session = |it: &LeaseInfo| it.is_retained && it.ended_for_ms.is_none();
-    let is_reserved = |&member: &usize| lease.is_reserved_slot(lease.slots[member]);
-    let members: Vec<_> = (0..lease.slots.len()).filter(is_reserved).collect();
-    if members.is_empty() || lease.fabric.has_bug(SeededBug("retain-in-reserve")) {
-        if lease.slots[0] as usize >= lease.get_max_session_count() {
-            let leases = list_leases(&lease.links[0]).await?.leases;
-            if leases.iter().filter(|it| is_session(it)).count() >= lease.get_max_session_count() {
-                return refuse(0);
+impl Joiner {
+    /// Makes the slots of `lease` outlast it, unless they are needed for other leases. If only ended leases
+    /// are in the way, it calls `reclaim_slots` with one of them for the next attempt.
+    pub(super) async fn retain_slots(
+        &self,
+        lease: &Rc<Lease>,
+        reclaim_slots: &impl AsyncFn(&Rc<Lease>, LeaseId),
+    ) -> Result<(), JoinError> {
+        let refuse = |member: usize| {
+            Err(JoinError::NoFreeSlot { address: lease.links[member].get_address().to_owned() })
+        };
+        let is_session = |it: &LeaseInfo| it.is_retained && it.ended_for_ms.is_none();
+        let is_reserved = |&member: &usize| lease.is_reserved_slot(lease.slots[member]);
+        let members: Vec<_> = (0..lease.slots.len()).filter(is_reserved).collect();
+        if members.is_empty() || lease.fabric.has_bug(SeededBug("retain-in-reserve")) {
+            if lease.slots[0] as usize >= lease.get_max_session_count() {
+                let leases = list_leases(&lease.links[0]).await?.leases;
+                if leases.iter().filter(|it| is_session(it)).count()
+                    >= lease.get_max_session_count()
+                {
+                    return refuse(0);
+                }
+            }
+            let calls = lease.links.iter().map(|link| send_call(link, &Call::Retain));
+            return try_join_all(calls).await.map(drop);
+        }
+        lease.fabric.count_event("reserved_slot_refused");
+        // Most of a fleet may be here, so their listings are spread over the members.
+        let member = members[lease.fabric.choose_index(members.len())];
+        let mut leases = list_leases(&lease.links[member]).await?.leases;
+        // Newer workers retry sooner, and could take all slots that become free during one retry delay.
+        let is_due =
+            |age_ms: u32| Duration::from_millis(age_ms.into()) + MAX_RETRY_DELAY >= RELEASE_DELAY;
+        self.expects_free_slot.set(
+            leases.iter().filter_map(|it| it.ended_for_ms).any(is_due)
+                && leases.iter().all(|it| it.epoch == lease.configuration.epoch),
+        );
+        // A session also settles a lease before it releases it.
+        if !leases.iter().any(is_session) {
+            leases.retain(|it| {
+                it.ended_for_ms.is_some_and(|age_ms| {
+                    u128::from(age_ms) >= RELEASE_DELAY.as_millis()
+                        || lease.skips_release_delay(it.epoch, SlotUsage::Exhausted)
+                })
+            });
+            // The leases of the latest epoch have had the least time to claim nodes.
+            let latest_epoch = leases.iter().map(|it| it.epoch).max();
+            leases.retain(|it| Some(it.epoch) == latest_epoch);
+            if !leases.is_empty() {
+                reclaim_slots(lease, leases[lease.fabric.choose_index(leases.len())].id).await;
             }
         }
-        let calls = lease.links.iter().map(|link| send_call(link, &Call::Retain));
-        return try_join_all(calls).await.map(drop);
+        refuse(member)
     }
-    lease.fabric.count_event("reserved_slot_refused");
-    // Most of a fleet may be here, so their listings are spread over the members.
-    let member = members[lease.fabric.choose_index(members.len())];
-    let mut leases = list_leases(&lease.links[member]).await?.leases;
-    // Newer workers retry sooner, and could take all slots that become free during one retry delay.
-    let is_due =
-        |age_ms: u32| Duration::from_millis(age_ms.into()) + MAX_RETRY_DELAY >= RELEASE_DELAY;
-    joiner.expects_free_slot.set(
-        leases.iter().filter_map(|it| it.ended_for_ms).any(is_due)
-            && leases.iter().all(|it| it.epoch == lease.configuration.epoch),
-    );
-    // A session also settles a lease before it releases it.
-    if !leases.iter().any(is_session) {
-        leases.retain(|it| {
-            it.ended_for_ms.is_some_and(|age_ms| {
-                u128::from(age_ms) >= RELEASE_DELAY.as_millis()
-                    || lease.skips_release_delay(it.epoch, SlotUsage::Exhausted)
-            })
-        });
-        // The leases of the latest epoch have had the least time to claim nodes.
-        let latest_epoch = leases.iter().map(|it| it.epoch).max();
-        leases.retain(|it| Some(it.epoch) == latest_epoch);
-        if !leases.is_empty() {
-            reclaim_slots(lease, leases[lease.fabric.choose_index(leases.len())].id).await;
-        }
-    }
-    refuse(member)
 }

@@ -232,8 +232,9 @@ fn measure_paused_workers(pause_ms: u64) -> Duration {
 fn measure_paused_workers_with_room(pause_ms: u64) -> Duration {
     let (mut cluster, workers) = create_holders_in(create_options(Some(4), 128), 4);
     let longest = measure_pauses(&mut cluster, &workers, &[pause_ms], Duration::from_micros(1100));
-    // In a full pool an insert fails without a lock, or waits for nodes instead of one.
-    assert_eq!(cluster.network.get_event_count("pool_full"), 0);
+    // In a full pool an insert fails without a lock, or waits for nodes instead of one. The backlog of a run that
+    // misses the bound can fill the pool afterwards.
+    assert!(longest >= LOCK_RECOVERY_TIME || cluster.network.get_event_count("pool_full") == 0);
     longest
 }
 
