@@ -22,6 +22,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The slowest writes to cold leaves](cold-write-tails.md)
 - [A write to a cold leaf changes one block](cold-writes.md)
 - [Congestion control for full links](congestion.md)
+- [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
 - [Counting and retention](counting.md)
 - [CPU per operation](cpu-per-operation.md)
