@@ -92,6 +92,16 @@ So the overload of the [unverified pool](cluster-latency.md#does-that-hold-at-th
 **With the redo log,** 24 memory machines and 600 million entries completed 15M for 60 s, but at an insert p99 of 5.7 s and with 2.8 million failed attempts. We did not trace that. The next step, at 12M, had 172 ms and no failure.
 A memory machine wrote 44 MB/s and waited for its disk with 0.4 cores. The final scan was right. Our script never killed the server that it should have, so the loss of one was not measured.
 
+## With the redo log
+
+The redo log is the default, and no table above has it at the full size. Three questions need 200 senders for one holder, links that fill, and a disk for each memory server, so one machine cannot answer them:
+
+1. Why do 24 memory machines have an insert p99 of seconds at 15M with the redo log, when they have 0.2 s without it?
+2. What starts the collapse of 12 memory machines at 12M, and which purposes make up its bytes?
+3. Does the rate of 12 memory machines return after the loss of one of three zones at 5M?
+
+We run `920bc2b4` with the counters of the kernel and the sync times of each log for every second. Six small machines first test the scripts and measure the disks.
+
 ## What stands in the way
 
 - **Throughput:** 22M is 2.5 times below the limit of 55M. An operation takes 390 bytes instead of 220, and the links are about two thirds full at that rate. Once they are full, reads take two to four times the bytes, so the overload sustains itself.
