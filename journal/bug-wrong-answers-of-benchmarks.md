@@ -23,8 +23,7 @@ A separate script checked each key as a register with unique values, by the zone
 Each run had 917,068 operations on 20,000 keys, and the script caught all of 1,000 seeded stale reads in each. So in these runs the checker was at fault, also for the lookups
 that it leaves unjudged. The entries of the final scan, which count as wrong answers too, were not logged.
 
-**The limit stays:** after one late write, the benchmark cannot tell an overdue answer from a stale one. Such a step fails for its late writes, and proves nothing about staleness within it.
-`chaos` and the [audit](audit.md) record histories for that.
+After one late write, the benchmark of that time could not tell an overdue answer from a stale one. It [now compares such answers with the acknowledgements](bug-stale-answers-in-overload.md).
 
 ## Three scans on large clusters: 278, 308 and 430 wrong pages
 

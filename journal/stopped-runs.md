@@ -20,5 +20,5 @@ Only the last was built. A generator records the event time up to which it sent 
 
 ## Limits
 
-- An unsent write is optional, not forbidden. So the loss of an entry whose delete was due and unsent is not detected.
+- An unsent write is optional, not forbidden. An entry whose delete was due and unsent is [required](bug-stale-answers-in-overload.md), unless its generator left no record.
 - A killed process leaves only its finished steps, so its writes from the next step on are optional.

@@ -80,7 +80,7 @@ pub(crate) struct ProcessArguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_overrun: Option<Duration>,
     /// The result files of all earlier runs on this data. The phase continues after those runs, and
-    /// requires none of the writes that they left unfinished
+    /// requires none of the writes that they left unfinished. `verify` needs them after a run
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "start")]
     after: Vec<PathBuf>,
     /// The indexes of the processes that may be killed. No read requires their writes
@@ -173,6 +173,12 @@ impl ProcessArguments {
         ensure!(
             max_overrun <= MAX_DURATION,
             "--max-overrun is {max_overrun:?}, and must be at most 7 days"
+        );
+        // Only the files tell whether a generator stopped early.
+        ensure!(
+            self.phase != Phase::Verify || self.rate.is_empty() || !self.after.is_empty(),
+            "--phase verify needs --after with the result files of the run at --rate, or it would \
+             report the writes of stopped generators as lost"
         );
         let last_steps = self.apply_earlier_runs(&mut plan)?;
         plan.set_victims(&self.victims, self.victims_from.unwrap_or(plan.start));

@@ -19,6 +19,7 @@ mod hash;
 mod histogram;
 mod limits;
 mod local;
+mod overdue;
 mod pace;
 mod parcel;
 mod plan;

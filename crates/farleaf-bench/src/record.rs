@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::counters::{Counters, add_counters};
 use crate::histogram::Histogram;
+use crate::overdue::OverdueWrites;
 use crate::scenario::Kind;
 use crate::trace::TraceRecord;
 use crate::unfinished::StopPoint;
@@ -23,6 +24,12 @@ pub(crate) struct Findings {
     wrong_answers: u64,
     /// Answers that are wrong unless a write exceeded the write timeout.
     overdue_answers: u64,
+    /// Those of `overdue_answers` that `overdue_writes` decides.
+    #[serde(default)]
+    recorded_answers: u64,
+    /// One element for each grid. Only the sum of several local steps has more than one.
+    #[serde(default)]
+    pub(crate) overdue_writes: Vec<OverdueWrites>,
     /// Errors, one per attempt.
     pub(crate) failed_operations: u64,
     /// Writes acknowledged later than the write timeout.
@@ -48,10 +55,13 @@ impl Findings {
     #[cold]
     pub(crate) fn add_violation(&mut self, kind: Kind, violation: Violation) {
         let (count, examples) = match violation.problem {
-            Problem::Overdue => (&mut self.overdue_answers, &mut self.overdue_examples),
+            Problem::Overdue | Problem::Untrimmed => {
+                (&mut self.overdue_answers, &mut self.overdue_examples)
+            }
             _ => (&mut self.wrong_answers, &mut self.wrong_examples),
         };
         *count += 1;
+        self.recorded_answers += u64::from(violation.problem == Problem::Overdue);
         add_example(examples, format_args!("wrong {kind} answer: {violation}"));
     }
 
@@ -62,9 +72,27 @@ impl Findings {
     }
 
     /// Returns the wrong answers. Call it on the findings of all generators together, since a late
-    /// write of one excuses the overdue answers of the others.
+    /// write of one explains overdue answers of the others. After a late write, all stale answers
+    /// that miss the writes of one cell count as one.
     pub(crate) fn count_wrong_answers(&self) -> u64 {
-        self.wrong_answers + self.overdue_answers - self.count_unjudged_answers()
+        match self.has_delayed_writes() {
+            true => self.wrong_answers + self.list_stale_cells().count() as u64,
+            false => self.wrong_answers + self.overdue_answers,
+        }
+    }
+
+    fn list_stale_cells(&self) -> impl Iterator<Item = String> {
+        self.overdue_writes.iter().flat_map(OverdueWrites::list_stale_cells)
+    }
+
+    /// Adds the late, unacknowledged and unsent writes of `other`, a step of the same schedule.
+    pub(crate) fn add_acknowledgements(&mut self, other: &Self) {
+        for tables in &mut self.overdue_writes {
+            other.overdue_writes.iter().for_each(|added| tables.merge_acknowledgements(added));
+            for stop in &other.stop_points {
+                tables.add_unsent_writes(stop.generator, stop.unsent_from);
+            }
+        }
     }
 
     /// Returns whether a write was late or never finished.
@@ -72,14 +100,23 @@ impl Findings {
         self.late_writes > 0 || !self.stop_points.is_empty()
     }
 
+    /// Returns the answers that miss an overdue write and have a verdict.
+    pub(crate) fn get_overdue_count(&self) -> u64 {
+        self.recorded_answers
+    }
+
+    /// Returns the answers that a late write or range delete may or may not explain.
     pub(crate) fn count_unjudged_answers(&self) -> u64 {
-        if self.has_delayed_writes() { self.overdue_answers } else { 0 }
+        if self.has_delayed_writes() { self.overdue_answers - self.recorded_answers } else { 0 }
     }
 
     /// Returns descriptions of the first wrong answers.
     pub(crate) fn list_wrong_examples(&self) -> Vec<String> {
-        let overdue = self.overdue_examples.iter().filter(|_| !self.has_delayed_writes());
-        self.wrong_examples.iter().chain(overdue).cloned().collect()
+        let overdue = match self.has_delayed_writes() {
+            true => self.list_stale_cells().take(MAX_EXAMPLES).collect(),
+            false => self.overdue_examples.clone(),
+        };
+        [self.wrong_examples.clone(), overdue].concat()
     }
 
     pub(crate) fn list_failure_examples(&self) -> &[String] {
@@ -89,6 +126,13 @@ impl Findings {
     fn merge(&mut self, other: Self) {
         self.wrong_answers += other.wrong_answers;
         self.overdue_answers += other.overdue_answers;
+        self.recorded_answers += other.recorded_answers;
+        for added in other.overdue_writes {
+            match self.overdue_writes.iter_mut().find(|tables| tables.has_same_grid(&added)) {
+                Some(tables) => tables.merge_tables(&added),
+                None => self.overdue_writes.push(added),
+            }
+        }
         self.failed_operations += other.failed_operations;
         self.late_writes += other.late_writes;
         self.dropped_reads += other.dropped_reads;

@@ -94,6 +94,7 @@ pub(crate) struct StepReport {
     wrong_answers: u64,
     failed_operations: u64,
     late_writes: u64,
+    overdue_answers: u64,
     unjudged_answers: u64,
     dropped_reads: u64,
     /// The generators that did not finish the step, and their writes that had no acknowledgement.
@@ -171,8 +172,9 @@ pub(crate) struct Report {
     threads: u64,
     entries: u64,
     start: f64,
-    /// The event time from which a further run continues.
-    end: f64,
+    /// The event time from which a further run continues. After stopped generators there is none,
+    /// since only their result files describe the data.
+    end: Option<f64>,
     p99_limit_ms: f64,
     /// The fastest step that met the limit, with the error counts of the whole benchmark.
     #[serde(flatten)]
@@ -203,7 +205,7 @@ impl Report {
             threads: plan.thread_count,
             entries: plan.entry_count,
             start: plan.start,
-            end: plan.start,
+            end: Some(plan.start),
             p99_limit_ms: plan.p99_limit.as_secs_f64() * 1e3,
             headline: StepReport::default(),
             pool_bytes_per_entry: None,
@@ -272,6 +274,7 @@ impl Report {
             wrong_answers: record.findings.count_wrong_answers(),
             failed_operations: record.findings.failed_operations,
             late_writes: record.findings.late_writes,
+            overdue_answers: record.findings.get_overdue_count(),
             unjudged_answers: record.findings.count_unjudged_answers(),
             dropped_reads: record.findings.dropped_reads,
             stopped_generators: stops.len(),
@@ -343,7 +346,8 @@ impl Report {
         record: &Record,
         summary: StepReport,
     ) {
-        self.end = Pace::new(&plan.workload, step).get_event_end();
+        let is_complete = self.end.is_some() && summary.stopped_generators == 0;
+        self.end = is_complete.then(|| Pace::new(&plan.workload, step).get_event_end());
         let totals = &self.headline;
         let is_better = summary.meets_p99 && (!totals.meets_p99 || summary.rate > totals.rate);
         self.headline = StepReport {

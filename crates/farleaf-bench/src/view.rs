@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::overdue::{OverdueRecorder, Writer};
 use crate::scenario::{EntryId, PackedWrite, Share, WriteId};
 use crate::unfinished::UnfinishedWrites;
 
@@ -21,9 +22,12 @@ pub(crate) enum Problem {
     Premature,
     #[error("the answer misses an acknowledged write")]
     Stale,
-    /// Unlike the others, this is no error of the index if a write was slower than its timeout.
+    /// It is no error of the index if that write was late, which the [`OverdueRecorder`] decides.
     #[error("the answer misses a write that was due more than the write timeout earlier")]
     Overdue,
+    /// It is no error of the index if a write or a range delete was late.
+    #[error("the entry outlasts a range delete that was due more than the write timeout earlier")]
+    Untrimmed,
     #[error("the key is repeated, out of order or out of bounds")]
     OutOfOrder,
     #[error("the page is longer than its limit, or empty before the end of the range")]
@@ -178,6 +182,10 @@ impl OwnWrites {
         !self.optional.victims.is_empty() || !self.optional.unfinished.is_empty()
     }
 
+    pub(crate) fn get_unfinished_writes(&self) -> &UnfinishedWrites {
+        &self.optional.unfinished
+    }
+
     /// Returns whether `write`, which is due at `time`, may never be applied.
     pub(crate) fn is_optional(&self, write: WriteId, time: f64) -> bool {
         let OptionalWrites { victims, victims_from, unfinished } = &self.optional;
@@ -218,6 +226,8 @@ pub(crate) struct View<'a> {
     pub(crate) sent_at: f64,
     pub(crate) trim: TrimBounds,
     pub(crate) own_writes: &'a OwnWrites,
+    /// Takes the overdue writes that the answer misses. A quiet index has none.
+    pub(crate) overdue: Option<&'a OverdueRecorder>,
 }
 
 impl<'a> View<'a> {
@@ -237,6 +247,7 @@ impl<'a> View<'a> {
             sent_at: f64::INFINITY,
             trim,
             own_writes,
+            overdue: None,
         }
     }
 
@@ -246,7 +257,31 @@ impl<'a> View<'a> {
         self.required_before.max(self.issued_before)
     }
 
-    /// Checks that an answer may miss `write`, which is due at `time`.
+    /// Does [`Self::check_missing`] for the inserts of consecutive entries from `first` on, which are
+    /// due at `times`. An overload has so many overdue ones that they get a loop of their own.
+    pub(crate) fn check_missing_inserts(
+        &self,
+        first: EntryId,
+        times: &[f64],
+    ) -> Result<(), Violation> {
+        let (share, mut recorded_mask) = (self.own_writes.share, 0);
+        if let Some(overdue) = self.overdue.filter(|_| !self.own_writes.has_optional_writes()) {
+            let due_times = self.others_settled_before..self.required_before;
+            recorded_mask =
+                overdue.add_missed_inserts(first, share, times, due_times, self.sent_at);
+        }
+        let required_bound = self.get_required_bound();
+        for (offset, &time) in times.iter().enumerate() {
+            if (recorded_mask >> offset & 1 == 0) & (time < required_bound) {
+                let entry = EntryId { index: first.index + offset as u64, ..first };
+                self.check_missing(WriteId { entry, number: 0 }, time)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that an answer may miss `write`, which is due at `time`. The verdict on an overdue
+    /// write of another generator is left to `overdue`.
     #[inline]
     pub(crate) fn check_missing(&self, write: WriteId, time: f64) -> Result<(), Violation> {
         if time >= self.get_required_bound() {
@@ -254,23 +289,26 @@ impl<'a> View<'a> {
         }
         let OwnWrites { share, log, .. } = self.own_writes;
         let owner = share.get_owner(write.entry);
-        let problem = if self.own_writes.is_optional(write, time) {
-            return Ok(());
+        let is_stale = if self.own_writes.is_optional(write, time) {
+            false
         } else if time < self.others_settled_before
             || (owner == share.index && time < self.settled_before)
         {
-            Problem::Stale
+            true
         } else if owner == share.index && time < self.issued_before {
             let offset = self.own_writes.find_write(write, time);
-            if offset.is_some_and(|offset| log[offset].acknowledged_at > self.sent_at) {
-                return Ok(());
-            }
-            Problem::Stale
-        } else if time < self.required_before {
-            Problem::Overdue
+            offset.is_none_or(|offset| log[offset].acknowledged_at <= self.sent_at)
         } else {
-            return Ok(());
+            if let Some(overdue) = self.overdue.filter(|_| time < self.required_before) {
+                let tick = overdue.get_earliest_tick(self.sent_at);
+                overdue.add_miss(write.entry, Writer::Generator(owner), time, tick);
+            }
+            false
         };
-        Err(Violation { problem, entry: write.entry })
+        if is_stale {
+            Err(Violation { problem: Problem::Stale, entry: write.entry })
+        } else {
+            Ok(())
+        }
     }
 }

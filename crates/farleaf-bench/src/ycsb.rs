@@ -11,6 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand_distr::{Exp1, Zipf};
 
 use crate::hash::{HashStream, mix};
+use crate::overdue::{Tick, Writer};
 use crate::scenario::{EntryId, Extent, Operation, PageCheck, Scan, Scenario, Share, WriteId};
 use crate::view::{Problem, View, Violation};
 use crate::workload::{Distribution, YcsbMix};
@@ -67,6 +68,8 @@ impl Permutation {
 struct OwnUpdate {
     slot: u64,
     min_version: f64,
+    /// An overwrite that superseded this one had not taken effect at this time.
+    sent_tick: Tick,
     acknowledged_at: f64,
     step_start: f64,
 }
@@ -309,11 +312,12 @@ impl YcsbScenario {
         };
         let is_required =
             update.step_start < view.settled_before || update.acknowledged_at <= view.sent_at;
-        match update.slot == slot && is_required && version < update.min_version {
-            true if version < update.step_start => Err(Problem::Stale),
-            true => Err(Problem::Overdue),
-            false => Ok(()),
+        if update.slot == slot && is_required && version < update.min_version {
+            let overdue = view.overdue.filter(|_| version >= view.others_settled_before);
+            let entry = EntryId { depot: self.placement.depot, index: slot };
+            overdue.ok_or(Problem::Stale)?.add_miss(entry, Writer::Any, version, update.sent_tick);
         }
+        Ok(())
     }
 }
 
@@ -365,6 +369,7 @@ impl Scenario for YcsbScenario {
             self.own_updates[entry.index as usize % REMEMBERED_UPDATES] = OwnUpdate {
                 slot: entry.index,
                 min_version: view.required_before,
+                sent_tick: view.overdue.map_or(0, |it| it.get_earliest_tick(view.sent_at)),
                 acknowledged_at: now,
                 step_start: view.settled_before,
             };

@@ -33,8 +33,12 @@ fn merged_phases_pass_unless_a_process_or_an_entry_is_missing() {
         thread::scope(|scope| {
             for index in 0..2 {
                 let output = get_path(&format!("{phase}-{index}"));
-                let arguments =
+                let mut arguments =
                     format!("process {options} --process-index {index} --output {output}");
+                if phase == "verify" {
+                    assert_eq!(run_bench(&arguments).unwrap(), ExitCode::from(2), "no --after");
+                    arguments += &format!(" --after {} {}", get_path("run-0"), get_path("run-1"));
+                }
                 scope.spawn(move || assert_eq!(run_bench(&arguments).unwrap(), ExitCode::SUCCESS));
             }
         });

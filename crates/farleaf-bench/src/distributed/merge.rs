@@ -31,6 +31,7 @@ impl MergeArguments {
             let missing: Vec<_> = result.incomplete.keys().copied().collect();
             if phase == Phase::Run {
                 result.add_missing_stop_points(|generator| !is_victim(generator));
+                result.share_acknowledgements();
                 report.missing_processes = missing;
             } else if !missing.is_empty() {
                 let message = format!("processes {missing:?} did not finish the {phase:?} phase");

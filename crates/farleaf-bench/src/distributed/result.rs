@@ -121,6 +121,15 @@ impl PhaseResult {
         Ok(Self { total, incomplete })
     }
 
+    /// Gives each step the acknowledgements of all steps, since a late write can outlast its step.
+    pub(super) fn share_acknowledgements(&mut self) {
+        let records = &mut self.total.records;
+        let all_findings: Vec<_> = records.iter().map(|record| record.findings.clone()).collect();
+        for record in records {
+            all_findings.iter().for_each(|other| record.findings.add_acknowledgements(other));
+        }
+    }
+
     /// Adds a stop point at the start of each step for the generators that have no record of it, if
     /// `is_included` accepts the index of the generator.
     pub(super) fn add_missing_stop_points(&mut self, is_included: impl Fn(&u64) -> bool) {
@@ -132,6 +141,7 @@ impl PhaseResult {
                 record.findings.stop_points.extend(generators.map(|generator| StopPoint {
                     generator,
                     unsent_from: step.event_start,
+                    is_assumed: true,
                     unacknowledged: Default::default(),
                 }));
             }

@@ -17,13 +17,14 @@ use super::samples::SampleBuffer;
 use super::table::Table;
 use crate::counters::subtract_counters;
 use crate::driver::{Driver, SERVED_COUNTER};
+use crate::overdue::{Grid, OverdueRecorder, Writer};
 use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Record, SecondRecord};
 use crate::request::{check_response, create_page_request, create_request, find_sum};
 use crate::scenario::{EntryId, Kind, Operation, Scan, WriteId};
 use crate::trace::{Sample, TraceRecord};
 use crate::unfinished::StopPoint;
-use crate::view::{LogPosition, View, Violation};
+use crate::view::{LogPosition, Problem, View, Violation};
 use crate::workload::Mix;
 
 /// The loop checks the bound on outstanding operations after about this many. Their requests fit
@@ -124,6 +125,7 @@ struct StepRunner<'a> {
     /// The tags of the writes of which a failed attempt may have been applied.
     repeated_tags: FxHashSet<usize>,
     reads: ReadGenerations,
+    overdue: OverdueRecorder,
     samples: SampleBuffer,
     /// From the start of the last second of the timeline.
     trace_start: Option<Sample>,
@@ -171,6 +173,7 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
     runner.record_trace();
     runner.record_stop_point();
     let mut record = runner.record;
+    record.findings.overdue_writes.extend(runner.overdue.into_tables());
     let Some((initial_counters, initial_cpu_seconds)) = baseline else { return Ok(record) };
     record.elapsed_seconds = runner.now - warmup;
     record.drained_count = punctual_count.map_or(0, |count| record.count_operations() - count);
@@ -195,13 +198,37 @@ fn get_cpu_seconds(clock: ClockId) -> f64 {
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
+impl Generator {
+    /// Returns the writer and the event time by which a reader knows the write of `operation`.
+    fn identify_write(&self, operation: &Operation) -> Option<(Writer, f64)> {
+        match *operation {
+            Operation::Write { id, .. } => Some((
+                Writer::Generator(self.own_writes.share.index),
+                self.scenario.get_write_time(id),
+            )),
+            Operation::Overwrite { version, .. } | Operation::Batch { version, .. } => {
+                Some((Writer::Any, version))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl<'a> StepRunner<'a> {
     fn new(generator: &'a mut Generator, step: &Step) -> Self {
         let plan = &generator.plan;
         let pace = Pace::new(&plan.workload, step);
         let density = plan.workload.get_operation_density() / plan.get_generator_count() as f64;
+        // Without a coordinator, a read can miss a late write of an earlier step.
+        let event_times = match step.schedule_end {
+            Some(end) => plan.start..end.event_time,
+            None => step.event_start..pace.get_event_end(),
+        };
+        let grid = Grid::new(event_times, plan.get_generator_count());
+        let wall_clock_error = plan.clock_error.saturating_sub(plan.clock_skew);
         Self {
             pace,
+            overdue: OverdueRecorder::new(grid, step.wall_start, wall_clock_error),
             max_lag: step.max_lag.map_or(f64::INFINITY, |lag| lag.as_secs_f64()),
             is_dropping_reads: false,
             has_read_backs: matches!(&plan.workload.mix, Mix::Parcel(mix) if mix.read_back_ratio > 0.0),
@@ -287,9 +314,17 @@ impl<'a> StepRunner<'a> {
             Operation::Write { id, .. } => Some(id.into()),
             _ => None,
         };
+        let generator = self.generator.own_writes.share.index;
+        for pending in self.pending.list_values() {
+            if let Some((writer, due_time)) = self.generator.identify_write(&pending.operation) {
+                self.overdue.add_late_write(writer, due_time, f64::INFINITY);
+            }
+        }
+        self.overdue.add_unsent_writes(generator, self.issued_before);
         self.record.findings.stop_points.push(StopPoint {
-            generator: self.generator.own_writes.share.index,
+            generator,
             unsent_from: self.issued_before,
+            is_assumed: false,
             unacknowledged: self.pending.list_values().filter_map(get_write).collect(),
         });
     }
@@ -445,7 +480,18 @@ impl<'a> StepRunner<'a> {
             self.record.findings.add_violation(kind, violation);
         }
         if !pending.operation.is_read() {
-            self.record.findings.late_writes += u64::from(self.now - due_at > self.write_timeout);
+            // The version of a read-modify-write is the due time of its lookup.
+            let ordered_at = match pending.operation {
+                Operation::Overwrite { version, .. } => self.pace.get_wall_time(version),
+                _ => due_at,
+            };
+            if self.now - ordered_at > self.write_timeout {
+                self.record.findings.late_writes += 1;
+                if let Some((writer, due_time)) = self.generator.identify_write(&pending.operation)
+                {
+                    self.overdue.add_late_write(writer, due_time, self.now);
+                }
+            }
             self.acknowledged_at = self.now;
         }
         match (&pending.operation, response) {
@@ -508,6 +554,7 @@ impl<'a> StepRunner<'a> {
             sent_at: pending.sent_at,
             trim: self.generator.get_trim_bounds(&self.pace, required_before, permitted_before),
             own_writes: &self.generator.own_writes,
+            overdue: Some(&self.overdue),
         };
         let scenario = &mut *self.generator.scenario;
         match (&pending.operation, response) {
@@ -526,7 +573,11 @@ impl<'a> StepRunner<'a> {
             _ => {}
         }
         let is_repeated = !self.repeated_tags.is_empty() && self.repeated_tags.remove(&tag);
-        check_response(scenario, &mut pending.operation, is_repeated, response, &view)
+        let result = check_response(scenario, &mut pending.operation, is_repeated, response, &view);
+        match self.overdue.take_first_miss() {
+            Some(entry) if result.is_ok() => Err(Violation { problem: Problem::Overdue, entry }),
+            _ => result,
+        }
     }
 
     #[inline]

@@ -13,9 +13,9 @@ use crate::driver::{Driver, Target};
 use crate::pace::{Pace, ScheduleEnd, Step};
 use crate::parcel::Retention;
 use crate::plan::Plan;
-use crate::record::Record;
+use crate::record::{Findings, Record};
 use crate::scenario::Kind;
-use crate::unfinished::UnfinishedWrites;
+use crate::unfinished::{StopPoint, UnfinishedWrites};
 use crate::workload::tests::modify_workload;
 use crate::workload::{BUILT_IN, Mix};
 use crate::ycsb::KEY_BYTES;
@@ -215,7 +215,7 @@ fn own_writes_are_required_at_once_and_others_after_the_timeout() {
     assert_eq!(run_step(&partial, None).count_wrong_answers(), 0);
     let strict = Plan { write_timeout: Duration::from_millis(20), ..partial };
     let findings = run_step(&strict, None);
-    assert!(findings.count_wrong_answers() + findings.count_unjudged_answers() > 0);
+    assert!(findings.count_wrong_answers() > 0);
     let mut tolerant = strict;
     tolerant.set_victims(&[1], tolerant.start);
     assert_eq!(run_step(&tolerant, None).count_wrong_answers(), 0);
@@ -336,6 +336,86 @@ fn a_late_generator_may_see_the_writes_of_later_steps() {
     assert_eq!(count_wrong_answers(true), 0);
 }
 
+/// Runs one step of `plan` in one process after the other, each with its map and its bug, and so far
+/// behind the schedule that every write is late. Returns the findings of all.
+fn run_late_processes(plan: &Plan, processes: [(u64, &SharedMap, Option<Bug>); 2]) -> Findings {
+    let plan = Plan { process_count: 2, write_timeout: Duration::from_millis(10), ..plan.clone() };
+    let wall_start = SystemTime::now() - Duration::from_secs(2);
+    let step = Step { wall_start, ..create_step(plan.start) };
+    let run_process = |(process_index, map, bug)| {
+        std::thread::sleep(3 * plan.clock_error);
+        start_group(&plan, process_index, map, bug).execute(Command::Run(step)).unwrap()
+    };
+    let findings = Record::from_iter(processes.map(run_process)).findings;
+    assert!(findings.late_writes > 0 && findings.get_overdue_count() > 0);
+    assert_eq!(findings.count_unjudged_answers(), 0);
+    findings
+}
+
+fn load_map(plan: &Plan) -> SharedMap {
+    let map = SharedMap::default();
+    start_group(plan, 0, &map, None).execute(Command::Load).unwrap();
+    map
+}
+
+#[test]
+fn a_stale_answer_is_told_from_a_late_write() {
+    for name in ["parcel-mix", "churn", "ycsb-d"] {
+        let plan = create_plan(name, &[]);
+        let (map, replica) = (load_map(&plan), load_map(&plan));
+        let findings = run_late_processes(&plan, [(0, &map, None), (1, &map, None)]);
+        assert_eq!(findings.list_wrong_examples(), [""; 0], "{name}");
+
+        // Each process sees its own writes. The second misses those of the first, which were acknowledged.
+        let findings =
+            run_late_processes(&plan, [(0, &load_map(&plan), None), (1, &replica, None)]);
+        let examples = findings.list_wrong_examples();
+        assert!(findings.count_wrong_answers() > 0, "{name}");
+        assert!(examples.iter().all(|it| it.contains("of generator 0 ")), "{name}: {examples:?}");
+    }
+}
+
+#[test]
+fn a_lost_overwrite_is_told_from_a_late_one() {
+    // With a small `max_outstanding`, lookups follow the acknowledgements of updates.
+    let plan = create_plan(
+        "ycsb-a",
+        &["lookup_ratio = 0.8", "update_ratio = 0.2", "distribution = 'uniform'"],
+    );
+    let plan = Plan { max_outstanding: 4, thread_count: 1, entry_count: 100, ..plan };
+    let list_wrong_examples = |bug| {
+        let map = load_map(&plan);
+        run_late_processes(&plan, [(0, &map, None), (1, &map, bug)]).list_wrong_examples()
+    };
+    assert_eq!(list_wrong_examples(None), [""; 0]);
+    let examples = list_wrong_examples(Some(Bug::LostUpdate));
+    assert!(examples.iter().any(|it| it.contains("missed an overwrite")), "{examples:?}");
+}
+
+#[test]
+fn an_entry_whose_delete_was_not_sent_is_required() {
+    let plan = create_plan("rolling-deletes", &["jitter_s = 0", "depot_count = 1"]);
+    let map = load_map(&plan);
+    let end = Pace::new(&plan.workload, &create_step(plan.start)).get_event_end();
+    let count_wrong_answers = |is_assumed| {
+        let (unsent_from, mut unfinished) = (plan.start, UnfinishedWrites::default());
+        let stop =
+            StopPoint { generator: 0, unsent_from, is_assumed, unacknowledged: Default::default() };
+        unfinished.add_run(end, 1, vec![stop]).unwrap();
+        let mut later = Plan { start: end, ..plan.clone() };
+        later.optional_writes.unfinished = unfinished.into();
+        let record = start_group(&later, 0, &map, None).execute(Command::Verify).unwrap();
+        record.findings.count_wrong_answers()
+    };
+    assert_eq!(count_wrong_answers(false), 0);
+
+    // The delete of the oldest entry is the first that was due.
+    map.lock().unwrap().pop_first();
+
+    assert_eq!(count_wrong_answers(false), 1);
+    assert_eq!(count_wrong_answers(true), 0, "a generator without a record may have deleted it");
+}
+
 #[test]
 fn a_stopped_run_requires_exactly_its_acknowledged_writes() {
     for name in ["parcel-mix", "churn"] {
@@ -352,7 +432,9 @@ fn a_stopped_run_requires_exactly_its_acknowledged_writes() {
 
         let record = start_group(&plan, 0, &map, Some(Bug::NoReply)).execute(Command::Run(step));
 
-        let stops = record.unwrap().findings.stop_points;
+        let findings = record.unwrap().findings;
+        assert_eq!(findings.list_wrong_examples(), [""; 0], "{name}");
+        let stops = findings.stop_points;
         assert_eq!(stops.len(), 3);
         assert!(
             stops.iter().all(|stop| stop.unsent_from < end && stop.unacknowledged.get_length() > 0)

@@ -102,7 +102,7 @@ impl<'a> Checker<'a> {
         if self.is_older(entry, trim.required_before)
             && times.get_time(times.update_count) < Some(trim.settled_before)
         {
-            return self.report_problem(entry, Problem::Overdue);
+            return self.report_problem(entry, Problem::Untrimmed);
         }
         let next = WriteId { entry: self.get_id(entry.index), number: version + 1 };
         times.get_time(next.number).map_or(Ok(()), |time| self.view.check_missing(next, time))
@@ -110,15 +110,18 @@ impl<'a> Checker<'a> {
 
     pub(super) fn check_absent(&self, entry: Entry) -> Result<(), Violation> {
         let times = self.history.get_write_times(entry);
-        if times.delete_at.is_some_and(|time| time < self.view.permitted_before) {
+        let (id, trimmed_before) = (self.get_id(entry.index), self.view.trim.permitted_before);
+        let may_be_deleted = times.delete_at.is_some_and(|time| {
+            time < self.view.permitted_before
+                && !self.view.own_writes.get_unfinished_writes().is_never_sent(id, time)
+        });
+        if may_be_deleted
+            || (trimmed_before > 0.0 && entry.tick < self.depot.find_tick_at(trimmed_before))
+        {
             return Ok(());
         }
-        let insert = WriteId { entry: self.get_id(entry.index), number: 0 };
-        let result = times.get_time(0).map_or(Ok(()), |at| self.view.check_missing(insert, at));
-        result.or_else(|violation| {
-            let is_trimmed = entry.tick < self.depot.find_tick_at(self.view.trim.permitted_before);
-            if is_trimmed { Ok(()) } else { Err(violation) }
-        })
+        let insert = WriteId { entry: id, number: 0 };
+        times.get_time(0).map_or(Ok(()), |at| self.view.check_missing(insert, at))
     }
 
     /// Returns an index from which no insert with at least `min_delay` is required.
@@ -128,7 +131,13 @@ impl<'a> Checker<'a> {
     }
 
     pub(super) fn find_suspects(&self) -> Suspects {
-        let deleted_before = self.history.get_all_deleted_time(self.view.permitted_before);
+        let mut sent_before = self.view.permitted_before;
+        // Only the full scan passes over all the deleted entries between those whose delete was not sent.
+        if self.view.overdue.is_none() {
+            let unfinished = self.view.own_writes.get_unfinished_writes();
+            sent_before = sent_before.min(unfinished.get_first_unsent_time());
+        }
+        let deleted_before = self.history.get_all_deleted_time(sent_before);
         let removed_before = deleted_before.max(self.view.trim.permitted_before);
         let early_end = self.estimate_required_end(self.history.insert_delay.start);
         let punctual_end = self.estimate_required_end(self.history.get_insert_delay(false).start);
@@ -154,11 +163,34 @@ impl<'a> Checker<'a> {
         }
         let required_end = suspects.required_end.clamp(start, end);
         let share = self.view.own_writes.share;
-        self.check_all_absent(start..required_end, 1)?;
+        if start < required_end {
+            self.check_required_absent(start..required_end)?;
+        }
         (required_end..suspects.early_end.min(end))
             .filter(|&index| self.history.is_early(self.depot.get_hashes(index)))
             .try_for_each(|index| self.check_absent(self.depot.get_entry(index)))?;
         self.check_all_absent(share.find_own_index(self.get_id(required_end))..end, share.count)
+    }
+
+    /// Checks that `indexes`, whose inserts are mostly required, may be absent. In an overload they
+    /// can be millions. So after a group of entries that misses an overdue write, and that has an entry
+    /// of each generator, it skips the others of the same cells of the overdue recorder.
+    #[inline(never)]
+    fn check_required_absent(&self, mut indexes: Range<u64>) -> Result<(), Violation> {
+        let Some(overdue) = self.view.overdue else { return self.check_all_absent(indexes, 1) };
+        let group_length = self.view.own_writes.share.count.next_multiple_of(LANE_COUNT as u64);
+        let interval_length = (overdue.get_interval_length() * self.depot.rate) as u64;
+        while !indexes.is_empty() {
+            let (start, miss_count) = (indexes.start, overdue.get_miss_count());
+            indexes.start = indexes.end.min(start + group_length);
+            self.check_all_absent(start..indexes.start, 1)?;
+            if overdue.get_miss_count() > miss_count {
+                let last_start = indexes.end.saturating_sub(group_length);
+                let next_start = start.saturating_add(interval_length).min(last_start);
+                indexes.start = indexes.start.max(next_start);
+            }
+        }
+        Ok(())
     }
 
     /// Checks that every `stride`-th of `indexes` may be absent. In a long gap most inserts are not
@@ -170,6 +202,12 @@ impl<'a> Checker<'a> {
             let lanes = std::array::from_fn(|lane| indexes.start + lane as u64 * stride);
             let mut times = [0.0; LANE_COUNT];
             compute_insert_times(self.history, self.depot, &lanes, &mut times);
+            // Without deletes, only its insert decides about an entry that no range delete covers.
+            if self.history.is_insert_only && stride == 1 {
+                self.view.check_missing_inserts(self.get_id(indexes.start), &times)?;
+                indexes.start += vector_span;
+                continue;
+            }
             for (index, time) in lanes.into_iter().zip(times) {
                 if time < self.view.get_required_bound() {
                     self.check_absent(self.depot.get_entry(index))?;

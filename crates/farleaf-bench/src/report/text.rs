@@ -221,7 +221,11 @@ impl Display for Report {
         write_field(
             output,
             "Workload",
-            format_args!("{name}, {entries} entries, event time {} to {}", self.start, self.end),
+            format_args!(
+                "{name}, {entries} entries, event time {} to {}",
+                self.start,
+                self.end.map_or("an early stop".to_owned(), |end| end.to_string())
+            ),
         )?;
         let cluster = format_args!(
             "{memory_servers} memory servers, {} compute servers, {cores} cores, {driver} driver, redo log {redo_log}",
