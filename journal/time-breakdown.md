@@ -100,7 +100,77 @@ The redo log is the default, and no table above has it at the full size. Three q
 2. What starts the collapse of 12 memory machines at 12M, and which purposes make up its bytes?
 3. Does the rate of 12 memory machines return after the loss of one of three zones at 5M?
 
-We run `920bc2b4` with the counters of the kernel and the sync times of each log for every second. Six small machines first test the scripts and measure the disks.
+We run `920bc2b4` with the counters of the kernel and the sync times of each log for every second. Seven machines first test the scripts and measure the disks.
+
+These are single runs with LTO, three zones and the default settings, on virtual machines of unequal speed. Each step follows a warm-up of 16 s, of which 12 s are a ramp. The 24 memory machines had 17 GiB each, and ran two equal steps 10 s apart.
+The traffic model, which has no disk, ran for 8 s on the same machines. Its insert p99 was 382 ms at 15M on 24 of them, and 188 ms at 12M on 12. The limits are counted [as above](#the-first-table).
+
+| 24 memory machines, 3 billion entries | Load | Parcel mix: 15M per second for 60 s | The same again | Final scan |
+| --- | --- | --- | --- | --- |
+| Time, and the limit | 82.1 s, against 17 | 67.5 s, against 17 | 60.3 s, against 17 | 20.4 s, against 10 |
+| Half, 90% and all had finished | 66.1, 69.8 and 82.1 s | 66.8, 67.2 and 67.5 s | 60.2, 60.2 and 60.3 s | 12.8, 14.1 and 20.4 s |
+| Median and p99 of a request, ms | | Lookup: 23 and 116. Scan: 29 and 176. **Insert: 95 and 7,471.** 7.6 million attempts failed. | Lookup: 21 and 89. Scan: 28 and 125. **Insert: 86 and 287.** No attempt failed. | |
+| Cores of a compute machine that were computing, in the kernel or the tunnel, taken by the host, and idle | 0.09, 0.44, 0.09 and 1.36 | 0.37, 0.49, 0.12 and 0.99 | 0.34, 0.48, 0.11 and 1.03 | 0.08, 0.58, 0.06 and 1.26 |
+| The same for a memory machine, and its cores that waited for the disk | 0.5, 2.4, 0.8, 3.9 and 0.3 | 0.5, 2.2, 0.7, 4.3 and 0.2 | 0.5, 2.2, 0.6, 4.4 and 0.2 | Not sampled |
+| Its traffic | 135 MB/s in | 264 MB/s, and 422 bytes per operation | 247 MB/s, and 392 bytes | Not sampled |
+| Its disk, and the mean time of a sync | 267 MB/s, 54% busy, 0.6 ms | 36 MB/s, 41% busy, 0.4 ms | 41 MB/s, 42% busy, 0.4 ms | |
+| What they waited for | Not traced. No server limited the write rate. | A frame waited 18 ms for the pace and 8.9 for its reply. An insert waited **294 ms for its holder's window,** and 59 at its holder. | A frame waited 19 ms and 7.1. An insert waited 30 ms at its holder, and not for its window. | Replies |
+| Why the last were last | Their hosts took 0.55 to 1.0 cores. | All waited for the backlog of the largest depot. | There was no tail. | Their hosts took 0.7 to 1.0 cores. |
+
+| 12 memory machines | 600 million entries, 12M for 60 s | 600 million, 16M for 44 s | 300 million, 5M for 110 s, and the loss of a zone |
+| --- | --- | --- | --- |
+| Completed per second | 11.96M | **10.6M,** and 3 to 6M in the worst seconds | 5.0M |
+| Time, and the limit | 69.4 s, against 26 | All generators stopped after 62 s. The limit is 26. | 110.2 s, against 29 |
+| Median and p99 of a lookup, and of an insert, ms | 37 and 256; **207 and 8,913** | 7,209 and 24,117; 8,913 and 31,982 | 29 and 745; 126 and 4,096 |
+| Failed attempts | 13.1 million | 38.3 million | 618,000 |
+| Bytes per operation | 430 | 785 | 492 |
+| Mean wait of an insert for its holder's window, at its holder, and of a frame for its reply, ms | 479, 136 and 21 | 938, 214 and 38 | 44, 129 and 14 |
+| Leases that were revoked, and that expired | 0 and 1 | 7 and 3 | 23 and 1, after the failover |
+
+No judged answer was wrong. Late writes left 72 answers without a verdict on 24 machines, 2,086 at 12M and 29 million at 16M. All four final scans, with `--after`, found every acknowledged write.
+
+### The slow inserts begin with a move of the largest range
+
+**We had suspected the disks and ended leases, and neither is the cause.** On 24 machines no lease ended, no server was evicted, and no sync of the first step took more than 64 ms. The second step had the same log and no backlog. We ran no control without the log.
+
+| Second of the first step | The largest depot, which receives 400,000 inserts per second |
+| --- | --- |
+| 11 | Its holder serves 380,000 at 69% of a core, and the p99 of all operations is 213 ms. |
+| 12 to 17 | The range moves twice (`busiest_range_moved`). Each move leaves a backlog of about 1 s. |
+| 19 to 24 | The third holder serves up to 600,000, and drains the backlog. |
+| 25 and 26 | Its splits wait for their new nodes, for a total of 135 s in one second, and it serves 151,000. |
+| 28 to 76 | The range moves at least nine more times. Its holders use 54 to 87% of a core. They alternate between up to 23,000 commits per second and seconds in which their splits wait for up to 920 s in total. |
+| From 33 | The backlog exceeds the timeout of 5 s. In the end 400,000 attempts fail per second. |
+
+In the second step one holder kept the range throughout, at 53 to 71% of a core. At 12M on 12 machines, the holder served 366,000 in second 11 at 60% of a core, the range moved, and no successor caught up.
+The counters do not tell which rule chose the first move, nor why the splits waited.
+
+### The collapse begins when the generators fall behind, and its bytes are scans
+
+12M did not collapse on these machines, so we offered 16M. The median machine then carried 550 MB/s, and up to 870 in the collapse, so the 500 of our limits is low for them.
+
+| Second | Completed | Bytes per operation | Scans | Misdirected | Locks | Withheld writes of the median generator | Its lag |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 14 | 15.8M | 411 | 163 | 70 | 0 | 8,000 | 1 ms |
+| 26 | 15.6M | 407 | 151 | 68 | 3 | 22,000 | 1 ms |
+| 28 | 10.9M | 692 | 337 | 132 | 13 | 23,800 | 0.4 s |
+| 30 | 5.5M | 1,675 | **1,318** | 123 | 16 | 23,200 | 1.7 s |
+| 38 | 8.4M | 1,035 | 548 | 274 | 11 | 17,100 | 6.4 s |
+| 49 | 15.1M | 359 | 116 | 59 | 11 | 13,200 | 9.8 s |
+| 66 | 4.4M | 1,733 | **1,223** | 154 | 83 | 26,700 | 19 s |
+
+The links carried almost 16M for 15 s, while the writes of the overloaded holders accumulated. In second 27 those writes filled the 32,768 outstanding operations of each generator, which then started its reads late too.
+Within 3 s a page of a scan took nine times its bytes, although the slowest generator was only 0.1 s behind the median. Among the events, only the waits for the links and the writes that timed out rose with it. The rate returned for a few seconds once the withheld writes had fallen, at a lag of 10 s.
+
+We infer that a late scan starts in sparse leaves that a tail with a backlog has split off. A worker also has one estimate of the density for all leaves of a geometry, so those scans may widen the reads of all others. We measured neither.
+
+### The rate returned after the loss of a zone
+
+The four memory machines of one zone lost power in second 35, and stayed away. No compute machine was lost. The pool completed 2.8M in the next second, at 1,161 bytes per operation, and more than 5M from second 39.
+The backlog had drained by second 54, and the last shard was copied after 40 s. The slowest operation took 13.7 s. The failover failed 347,000 attempts, and most of the others failed in the seconds in which holders were revoked. Those machines had not paused for more than 25 ms.
+The eight remaining machines carried up to 4.6 GB/s. An earlier pool of `55b4b4f`, which carried 3.4 GB/s at most, never recovered at 4M, so this run does not show that the overload is fixed.
+
+In the test on seven machines, the syncs of one disk took about 1 s during the load, and the pool evicted its server.
 
 ## What stands in the way
 
