@@ -41,11 +41,12 @@ fn run_audit(options: &local::Options) -> (History, Report) {
 fn reports_a_failed_structure_check() {
     let directory = tempfile::tempdir().unwrap();
     let wrapper = directory.path().join("farleaf");
-    let script = "#!/bin/sh\n[ \"$1\" != check ] && exec";
+    let script = "#!/bin/sh\n[ \"$1\" = check ] && echo injected failure >&2 && exit 1\nexec";
     fs::write(&wrapper, format!("{script} '{}' \"$@\"", build_farleaf().display())).unwrap();
     fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
     let (_, report) = run_audit(&create_options(wrapper, Duration::ZERO));
-    assert!(report.violations[&Promise::Recovery][0].contains("check"), "{report}");
+    let message = &report.violations[&Promise::Recovery][0];
+    assert!(message.contains("check") && message.contains("injected failure"), "{report}");
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! The processes of a pool on loopback.
 
 use std::fs::File;
+use std::io::Write;
 use std::net::SocketAddrV4;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -83,8 +84,20 @@ impl Cluster {
     pub fn make_command(&self, arguments: &[&str]) -> Result<Command> {
         let mut command = Command::new(self.options.get_farleaf_path()?);
         command.args(arguments).env("FARLEAF_MEMORY", &self.pool_addresses);
-        command.stderr(File::options().create(true).append(true).open(&self.log_path)?);
+        command.stderr(self.open_log()?);
         Ok(command)
+    }
+
+    fn open_log(&self) -> std::io::Result<File> {
+        File::options().create(true).append(true).open(&self.log_path)
+    }
+
+    /// Runs `farleaf` with `arguments`, and returns its output. The log gets a copy of its standard error.
+    pub fn capture_output(&self, arguments: &[&str]) -> Result<Output> {
+        let mut command = self.make_command(arguments)?;
+        let output = command.stderr(Stdio::piped()).output().context("cannot run farleaf")?;
+        self.open_log()?.write_all(&output.stderr)?;
+        Ok(output)
     }
 
     /// Starts a memory server that is not reachable yet.
@@ -150,9 +163,9 @@ impl Cluster {
 
     /// Runs `farleaf` with `arguments`, and returns its standard output if it succeeds.
     pub fn run_command(&self, arguments: &[&str]) -> Result<String> {
-        let output = self.make_command(arguments)?.output().context("cannot run farleaf")?;
-        let stdout = String::from_utf8(output.stdout)?;
-        ensure!(output.status.success(), "farleaf {arguments:?}: {}: {stdout}", output.status);
+        let Output { status, stdout, stderr } = self.capture_output(arguments)?;
+        let (stdout, stderr) = (String::from_utf8(stdout)?, String::from_utf8_lossy(&stderr));
+        ensure!(status.success(), "farleaf {arguments:?}: {status}: {stdout}{stderr}");
         Ok(stdout)
     }
 

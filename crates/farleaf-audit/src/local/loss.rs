@@ -77,9 +77,10 @@ fn lose_servers(cluster: &mut Cluster, indexes: [usize; 2]) -> Result<Vec<LostRa
         cluster.memory_nodes[index] = cluster.start_memory_server(index)?;
     }
     // Its exit status is 1 if it lists a range.
-    let output = cluster.make_command(&["recover", "--json", "--key-format", "hex"])?.output()?;
-    let result: Value =
-        serde_json::from_slice(&output.stdout).context("farleaf recover printed no JSON")?;
+    let output = cluster.capture_output(&["recover", "--json", "--key-format", "hex"])?;
+    let result: Value = serde_json::from_slice(&output.stdout).with_context(|| {
+        format!("farleaf recover printed no JSON: {}", String::from_utf8_lossy(&output.stderr))
+    })?;
     let ranges = result["lost_ranges"].as_array().filter(|_| result["refusal"].is_null());
     let decode_range = |range: &Value| {
         let [from, before] =
