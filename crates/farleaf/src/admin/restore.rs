@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Mutex;
 use std::sync::mpsc::{self, SyncSender};
 use std::{iter, thread};
 
@@ -18,7 +18,7 @@ use super::restore_plan::RestorePlan;
 use super::restore_target::{RestoreOptions, RestoreTarget};
 use super::{AdminError, DumpSize, connect_for_bulk_transfer, describe_file_error};
 use crate::client::ChunkLoader;
-use crate::{BulkLoadError, Options};
+use crate::{BulkLoadError, Cause, Client, Error, Options};
 
 /// With the usual packing, restored entries take up to this many times the nodes that they came from.
 const MAX_USUAL_GROWTH: f64 = 1.33;
@@ -219,16 +219,16 @@ impl DumpFile<'_> {
         mut report_block: impl FnMut(u64),
     ) -> Result<(), AdminError> {
         let client = connect_for_bulk_transfer(options)?;
-        let has_failed = &AtomicBool::new(false);
+        let ranges = Vec::from_iter(blocks.chunks(blocks.len().div_ceil(range_count).max(1)));
+        let loader_count = ranges.len();
+        let queue = &Mutex::new(RangeQueue { ranges, loader_count, has_failed: false });
         let (sender, receiver) = mpsc::sync_channel(range_count);
         thread::scope(|scope| {
-            for range in blocks.chunks(blocks.len().div_ceil(range_count).max(1)) {
-                let (loader, sender) = (ChunkLoader::new(client.as_async()), sender.clone());
+            for _ in 0..loader_count {
+                let (client, sender) = (client.as_async(), sender.clone());
                 scope.spawn(move || {
-                    if let Err(error) =
-                        block_on(self.load_blocks(loader, range, has_failed, &sender))
-                    {
-                        has_failed.store(true, Ordering::Relaxed);
+                    if let Err(error) = self.load_ranges(client, queue, &sender) {
+                        queue.lock().unwrap().has_failed = true;
                         sender.send(Err(error)).ok();
                     }
                 });
@@ -238,20 +238,68 @@ impl DumpFile<'_> {
         })
     }
 
-    /// Loads the consecutive `blocks`, and sends the entry count of each to `progress`.
-    async fn load_blocks(
+    /// Loads ranges of `queue` until it is empty. The loaders share the disks and the links, so one that times out
+    /// leaves the rest of its range to the others. Only the timeout of a loader that has run alone is an error.
+    fn load_ranges(
         &self,
-        mut loader: ChunkLoader<'_>,
-        blocks: &[Range<Position>],
-        has_failed: &AtomicBool,
+        client: &Client,
+        queue: &Mutex<RangeQueue<'_>>,
         progress: &SyncSender<Result<u64, AdminError>>,
     ) -> Result<(), AdminError> {
-        for block in blocks.iter().take_while(|_| !has_failed.load(Ordering::Relaxed)) {
-            let entries = self.read_block(block)?;
+        let mut state = queue.lock().unwrap();
+        while let Some(mut blocks) = state.ranges.pop() {
+            let is_alone = state.loader_count == 1;
+            drop(state);
+            let result = block_on(self.load_blocks(client, &mut blocks, queue, progress));
+            state = queue.lock().unwrap();
+            match result {
+                Err(AdminError::Load(
+                    Error::NotApplied(Cause::Timeout) | Error::Incomplete(Cause::Timeout),
+                )) if !is_alone => {
+                    tracing::info!(
+                        state.loader_count,
+                        "a range has timed out, and is resumed later"
+                    );
+                    state.ranges.push(blocks);
+                    if state.loader_count > 1 {
+                        break;
+                    }
+                }
+                result => result?,
+            }
+        }
+        state.loader_count -= 1;
+        Ok(())
+    }
+
+    /// Loads the consecutive `blocks`. It removes each that is stored, and sends its entry count to `progress`.
+    async fn load_blocks(
+        &self,
+        client: &Client,
+        blocks: &mut &[Range<Position>],
+        queue: &Mutex<RangeQueue<'_>>,
+        progress: &SyncSender<Result<u64, AdminError>>,
+    ) -> Result<(), AdminError> {
+        let mut loader = ChunkLoader::new(client);
+        let read_block = |block: Option<_>| block.map(|it| self.read_block(it)).transpose();
+        let mut next_entries = read_block(blocks.first())?;
+        while let Some(entries) = next_entries.filter(|_| !queue.lock().unwrap().has_failed) {
             let entry_count = entries.len() as u64;
             loader.submit_chunk(entries).await.map_err(describe_load_error)?;
+            next_entries = read_block(blocks.get(1))?;
+            loader.wait_for_chunk().await.map_err(describe_load_error)?;
+            *blocks = &blocks[1..];
             progress.send(Ok(entry_count)).ok();
         }
-        loader.wait_for_chunk().await.map(drop).map_err(describe_load_error)
+        Ok(())
     }
+}
+
+/// The work that the loaders of one file share.
+struct RangeQueue<'a> {
+    /// The runs of consecutive blocks that no loader has taken.
+    ranges: Vec<&'a [Range<Position>]>,
+    /// The number of loaders that have not exited.
+    loader_count: usize,
+    has_failed: bool,
 }

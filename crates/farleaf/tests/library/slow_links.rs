@@ -166,3 +166,32 @@ fn a_worker_runs_many_windows_of_a_get_many_without_its_caller() {
     assert_eq!(values, Ok(vec![None; 4096]));
     assert!(poll_count <= 4, "the caller was polled {poll_count} times");
 }
+
+/// The first commits of all 32 ranges together take longer than the timeout.
+#[test]
+fn a_restore_with_many_threads_ends_on_a_slow_link() {
+    if crate::run_test_in_child_process() {
+        return;
+    }
+    let start_cluster =
+        || TestCluster::start_unformatted(3, |server| server.memory.capacity_bytes = 128 << 20);
+    let (source, target, directory) =
+        (start_cluster(), start_cluster(), tempfile::tempdir().unwrap());
+    let (source_options, path) = (source.get_options(), directory.path().join("index.dump"));
+    admin::format_pool(&source_options).unwrap();
+    let entries = (0..300_000_u32).map(|index| (index.to_be_bytes(), [1; 100]));
+    let entry_count = Client::connect(&source_options).unwrap().bulk_load(entries).unwrap();
+    admin::dump(&source_options, &path, |_| {}).unwrap();
+
+    let links: [Throttle; 2] = Default::default();
+    let proxies =
+        Vec::from_iter(target.get_addresses().iter().map(|it| start_proxy(it, links.clone())));
+    let options =
+        Options::new(proxies.iter().map(Proxy::get_address)).with_threads(16).with_timeout(TIMEOUT);
+    admin::format_pool(&options).unwrap();
+    let throttle = Some((LINK_BYTES_PER_SECOND, Instant::now()));
+    links.iter().for_each(|link| *link.lock().unwrap() = throttle);
+    assert_eq!(admin::restore(&options, &path, |_| {}).unwrap().entry_count, entry_count);
+    links.iter().for_each(|link| *link.lock().unwrap() = None);
+    assert_eq!(Client::connect(&options).unwrap().count(..), Ok(entry_count));
+}
