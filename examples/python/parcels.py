@@ -17,7 +17,8 @@ crates/farleaf/examples/parcels.rs uses the same keys, so both programs can shar
 
 Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same
 lines restores both keys of every event. No replay can tell whether a consumer has handled an event,
-so compute the counters anew from the events.
+so `requeue` then resets the counters and puts every stored event into the outbox. No other command
+may run until it has succeeded.
 """
 
 import argparse
@@ -190,6 +191,17 @@ class ParcelService:
         with contextlib.suppress(redis.ResponseError):
             self.client.set(WATERMARK_KEY, WATERMARK.pack(get_time_us(), end_us))
 
+    def requeue_events(self) -> int:
+        """Make the consumers start over with the stored events, and return their number."""
+        self.client.execute_command("DELRANGE", *OUTBOX_BOUNDS)
+        prefix, event_count = TIME_PREFIX.pack(b"o", get_time_us()), 0
+        for depot in range(DEPOT_COUNT):
+            self.client.delete(COUNTER_KEY.pack(b"n", depot))
+            for page in self.read_pages(*encode_period(depot, 0, 2**64 - 1)):
+                self.client.mset({prefix + key: value for key, value in page})
+                event_count += len(page)
+        return event_count
+
     def consume_page(self) -> int:
         """Handle the oldest events of the outbox once, beside any other consumers, and count them.
 
@@ -227,6 +239,7 @@ def parse_arguments() -> argparse.Namespace:
         ("bill", ["start_us", "end_us"], "print the fees of each depot in a period"),
         ("expire", ["age_seconds"], "delete the older events, and print their number"),
         ("consume", [], "handle the outbox until it is empty"),
+        ("requeue", [], "after a loss, reset the counters and put every event into the outbox"),
     ]:
         command = commands.add_parser(name, help=summary)
         for operand in operands:
@@ -257,6 +270,8 @@ def run_command(service_type: type[ParcelService]) -> None:
         case "consume":
             while event_count := service.consume_page():
                 print(event_count, flush=True)
+        case "requeue":
+            print(service.requeue_events())
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import pytest
 
 from cluster import BUILD_DIRECTORY, ROOT_DIRECTORY, Cluster, start_cluster
 from parcel_trial import InconsistencyError, Trial
-from parcels import MAX_CONSUMER_DELAY_US, WATERMARK, WATERMARK_KEY, Event
+from parcels import COUNTER_KEY, MAX_CONSUMER_DELAY_US, WATERMARK, WATERMARK_KEY, Event
 
 EXAMPLE_DIRECTORY = ROOT_DIRECTORY / "examples/python"
 COMMANDS = {
@@ -63,6 +63,25 @@ def test_a_replay_restores_the_keys_that_a_loss_has_taken(cluster: Cluster, lang
     trial.client.delete(keys[0])
     assert trial.run_to_end("expire", 0) == ["1"]
     assert trial.client.exists(*keys) == 0
+
+
+@pytest.mark.parametrize("language", COMMANDS)
+def test_every_event_counts_once_after_a_loss_of_outbox_entries_or_counters(
+    cluster: Cluster, language: str
+) -> None:
+    trial = Trial(cluster, COMMANDS[language])
+    lines = [f"{7 + index % 2} {1000 + index} 41 250 in" for index in range(140)]
+    counter_keys = [COUNTER_KEY.pack(b"n", depot) for depot in (7, 8)]
+    trial.run_to_end("ingest", stdin="\n".join(lines[:20]))
+    trial.run_to_end("consume")
+    trial.run_to_end("ingest", stdin="\n".join(lines))
+    _, fields = trial.client.execute_command("RANGE", b"[o", b"(p", "LIMIT", 30)
+    trial.client.delete(counter_keys[0], *fields[::2])
+    assert trial.run_to_end("ingest", stdin="\n".join(lines)) == ["repeated"] * len(lines)
+    for _ in range(2):
+        assert trial.run_to_end("requeue") == [str(len(lines))]
+    trial.run_to_end("consume")
+    assert trial.client.mget(counter_keys) == [b"70", b"70"]
 
 
 @pytest.mark.parametrize("language", COMMANDS)

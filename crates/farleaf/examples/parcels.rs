@@ -19,8 +19,8 @@
 //! | `n`, depot | The number of events that consumers have handled |
 //!
 //! Every command can be repeated after any error. After a loss of key ranges, `ingest` of the same lines restores both
-//! keys of every event. No replay can tell whether a consumer has handled an event, so compute the counters anew
-//! from the events.
+//! keys of every event. No replay can tell whether a consumer has handled an event, so `requeue` then resets the
+//! counters and puts every stored event into the outbox. No other command may run until it has succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
@@ -43,7 +43,7 @@ const OUTBOX_PREFIX: &[u8] = b"o\0";
 /// No consumer takes this long from reading a page of the outbox to handling it.
 const MAX_CONSUMER_DELAY_US: u64 = 3_600_000_000;
 const WATERMARK_KEY: &[u8] = b"i\xff";
-const USAGE: &str = "usage: parcels ingest | find PARCEL | depot DEPOT | bill START_US END_US | expire AGE_SECONDS | consume";
+const USAGE: &str = "usage: parcels ingest | find PARCEL | depot DEPOT | bill START_US END_US | expire AGE_SECONDS | consume | requeue";
 
 /// One scan of a parcel, or one side of a correction.
 struct Event {
@@ -203,6 +203,22 @@ impl ParcelService {
         }
     }
 
+    /// Makes the consumers start over with the stored events, and returns their number.
+    fn requeue_events(&self) -> Result<usize> {
+        self.0.delete_range(OUTBOX_PREFIX..&b"o\x01"[..])?;
+        let (prefix, mut event_count) = (keys::encode(&(b'o', get_time_us())), 0);
+        for depot in 0..DEPOT_COUNT {
+            self.0.delete(keys::encode(&(b'n', depot)))?;
+            let mut scan = self.0.scan(encode_period(depot, &(0..u64::MAX)));
+            while let Some(page) = scan.next_page()? {
+                self.0
+                    .put_many(page.iter().map(|(key, value)| ([&prefix, key].concat(), value)))?;
+                event_count += page.len();
+            }
+        }
+        Ok(event_count)
+    }
+
     /// Handles the oldest events of the outbox once, beside any other consumers, and returns their number.
     ///
     /// It keeps no cursor, so it also finds an event whose ingestion has taken long.
@@ -257,6 +273,7 @@ fn main() -> Result<()> {
                 println!("{event_count}");
             }
         }
+        ["requeue"] => println!("{}", service.requeue_events()?),
         _ => return Err(USAGE.into()),
     }
     Ok(())
