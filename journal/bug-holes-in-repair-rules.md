@@ -11,10 +11,43 @@
 | The newer of two undated dumps could not replace the older. | No command forgot the source. | `restore --abandon` does. |
 | A stale report with the advised `--overwrite` filled only the first ranges. | The advice was that for an accepted loss. | While ranges are lost, only the current report is taken. |
 
-**What remains.** A rollback within one epoch is not detected. If commit `55b4b4f5` has listed the loss and restored an export file, its entries look like surviving ones and stay. `restore` warns, and `--overwrite` replaces them.
-
 **Test.** `a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range`, `a_loss_that_follows_the_repair_is_not_accepted_without_another`, `the_newest_dump_fills_the_lost_ranges_in_any_order` and `a_repair_refuses_files_of_another_pool_or_loss`
 
-The same test found that the restore can lack room in a full pool with long keys, since the list takes about 100 nodes there. Nothing is lost, and the runbook now adds a server first.
+## Sources of unknown age
 
-A second independent, model-run test found that a trusted rollback is not detected beside a dump without a time either, such as one of format 2: about 3,900 of 28,000 keys stayed old, and the acceptance said `ok`. Refusing every such dump would refuse all dumps of earlier releases. The list could instead record that old data was trusted, and then refuse any dump that is not known to be older. That is not built, and has no test. A streamed dump also does not end the refusal of scheduled dumps.
+**Found by** a second independent, model-run test, and by reading the rules. Each case was then repeated on real processes with 30,000 keys, and every command exited with 0.
+
+| How it showed | Old keys | Fix |
+| --- | --- | --- |
+| A trusted survivor had been evicted before a dump of format 2. | 17,405 | The list records whether the survivors were proved to be current. If not, a dump needs a proof. |
+| Two of four servers resumed from copies of their images from the epoch of the dump. `recover` asked only for `--force`. | 24,748 | The proof is the time of the dump, which every member stores. |
+| The older of two dumps came from a machine whose clock was an hour ahead. | 2,599 | A dump takes a time above the stored ones. A dump without a stored time replaces no other. |
+| Commit `55b4b4f5` had listed the loss and restored an export file, whose entries looked like surviving ones. | 3,807 | Mixed ranges must be empty if another file may have filled them. That also covers a destroyed list, and `--abandon`. |
+| A streamed dump did not end the refusal of scheduled dumps. | None | It does. |
+| All servers resumed from old images, and the next dump replaced the only newer one. This case was found in the code. | | `dump` keeps a file whose time no member has. |
+
+| Option | Why not |
+| --- | --- |
+| Only record that old data was trusted, and refuse each dump that is not from an earlier epoch | The commonest trusted recovery, one current survivor of three, has the epoch of its dump, so its repair would always be refused. The second case trusts nothing by that definition. |
+| Begin an epoch for each dump | It interrupts every session. |
+| Store the time in the tree | It is lost with its shard. |
+| Copy the time into the list | A list can be joined or destroyed. A salvage copies it to the new members instead. |
+| Always require the stored time | After a replacement of all servers, or with a dump of an earlier release, verified survivors would be refused for nothing. |
+| Remove the entries that equal those of an export file | `restore` may not have those files, and an older dump leaves the same doubt. |
+
+**Cost.** A dump takes one more lease and one durable word on each member. After a recovery with unverified survivors, a dump of an earlier release or of format 2 needs `--fill-absent`, and so does one that precedes the admission of every survivor.
+The list has one more byte, and the header of a dump uses the lowest bit of its size estimate. Earlier releases ignore both.
+
+**Tests.** `a_dump_that_is_newer_than_the_images_of_its_own_epoch_repairs_no_range`, `a_dump_keeps_a_file_that_is_newer_than_the_images_of_all_servers`, `a_streamed_dump_after_a_repair_lets_the_scheduled_dump_go_on`,
+`the_runbook_restores_every_key_after_a_rollback_to_old_images`, `the_times_of_dumps_increase_whatever_the_clocks_say`, and the unit tests of `repair.rs`
+
+**What remains.** A server that joins does not get the stored time. If all servers are replaced or emptied between two dumps, or an earlier release takes the later dump, the clocks alone order the two. A wrong clock then lets the older one win
+if the operator restores both. `the_times_of_dumps_increase_after_the_replacement_of_all_servers` is an expected failure. An admission could copy the word, but an earlier release that admits a server would not.
+
+## Open: a full pool can lack room for its repair
+
+The list stays in the pool until the acceptance, and takes 512 bytes for each range with the longest keys. Four shapes of full pools with keys of 255 bytes were tried. Those with values of up to 1,000 bytes were repaired, since a restore packs
+leaves more densely. With values of 3,000 bytes each lost value is a range of its own and nothing packs better, and the restore failed with a full pool. Nothing is lost, and the runbook adds a server first.
+
+Storing only the suffix of each fence would shrink the list, but release 0.6.0 has the same format level and would serve the lost keys of such a list as absent. It needs a new level, and was not built.
+`a_full_pool_with_long_keys_has_room_for_its_repair` is an expected failure.

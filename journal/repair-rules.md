@@ -16,8 +16,8 @@ added one refusal or one sentence. The common cause was that the pool knew neith
 | Export those entries, so that every listed range is empty | They would then yield to an older dump, and the export of a whole pool does not fit. |
 | **Chosen: the list has three classes, and a complete dump replaces only the emptied one** | |
 
-The pool records the time of the newest dump that it has used, and refuses older files. That time is from the clock of the machine that took the dump. An epoch does not order two dumps, and a counter in
-the configuration would interrupt every session at each dump. A wrong clock can cause a refusal, or make an older dump replace a newer one if the operator passes both. It never affects an answer of a pool without a loss.
+The pool records the time of the newest dump that it has used, and refuses older files. An epoch does not order two dumps, and a counter in
+the configuration would interrupt every session at each dump. The time first came from the clock of the machine alone, and is now [stored on the members](bug-holes-in-repair-rules.md#sources-of-unknown-age).
 
 ## No new format
 

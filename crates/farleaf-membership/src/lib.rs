@@ -17,6 +17,7 @@ mod consensus;
 mod contact;
 mod copy;
 mod drain;
+mod dump_time;
 mod error;
 mod eviction;
 mod format;

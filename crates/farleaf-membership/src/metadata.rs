@@ -32,6 +32,8 @@ pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
 pub(super) const ROLLED_FORWARD_START_WORD: Address = CLAIM_WORD.add_offset(1280);
 /// On the first member: the lease that rolls members forward, or 0.
 pub(super) const ROLL_FORWARD_LOCK: Address = CLAIM_WORD.add_offset(1288);
+/// The time of the latest dump in milliseconds since 1970, or 0. Earlier releases neither read nor write it.
+pub(super) const DUMP_TIME_WORD: Address = CLAIM_WORD.add_offset(1408);
 /// Takes the writes of probes. Nothing depends on its content.
 pub(super) const PROBE_AREA: Address = CLAIM_WORD.add_offset(1536);
 const PROBE_AREA_BYTES: usize = 512;

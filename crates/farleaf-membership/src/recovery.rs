@@ -5,11 +5,13 @@
 //! without locks. Another recovery replaces the owner in a new epoch, which fences the first.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Epoch, Fabric, Link, ReplyData, SeededBug};
+use farleaf_fabric::{Fabric, LeaseId, Link, ReplyData, SeededBug};
 use farleaf_layout::table::Table;
 use farleaf_layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use futures::future::try_join_all;
@@ -17,7 +19,7 @@ use futures::future::try_join_all;
 use super::attempt::{Attempt, Mode};
 use super::change::{Change, encode_member_mask};
 use super::configuration::{Configuration, LossRecord, Replica};
-use super::contact::sleep_randomly;
+use super::contact::{send_call, sleep_randomly};
 use super::error::{ChangeError, JoinError};
 use super::heartbeat::{SESSION_END_TIME, TICK};
 use super::joiner::Joiner;
@@ -30,6 +32,8 @@ use super::unrevoked::UnrevokedLeases;
 
 /// A step fails when it has not obtained a lease or a ballot for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A step starts again this many times after its lease has ended early.
+const MAX_STEP_RESTARTS: u32 = 16;
 
 /// Why a recovery did not finish. If it has begun, the pool stays stopped until another one finishes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +77,13 @@ pub struct Recovery {
     accepts_loss: bool,
     /// The configuration of the latest lease.
     configuration: RefCell<Option<Rc<Configuration>>>,
+    /// The addresses of the servers for which no step waits. It is `None` before the first lease.
+    absent_addresses: RefCell<Option<BTreeSet<String>>>,
+    /// Whether the latest step has failed under an open lease, rather than for lack of one.
+    is_interrupted: Cell<bool>,
+    /// The leases of failed steps, whose writes may still be in transit.
+    failed_leases: RefCell<Vec<LeaseId>>,
+    has_verified_survivors: Cell<bool>,
 }
 
 /// A lease on the members that answer.
@@ -101,7 +112,18 @@ impl Recovery {
         let (joiner, owner) =
             (Joiner::new(fabric.clone(), addresses.to_vec()), fabric.generate_random());
         let (addresses, configuration) = (addresses.to_vec(), RefCell::default());
-        Self { joiner, owner, addresses, is_forced, accepts_loss, configuration }
+        Self {
+            joiner,
+            owner,
+            addresses,
+            is_forced,
+            accepts_loss,
+            configuration,
+            absent_addresses: RefCell::default(),
+            is_interrupted: Cell::new(false),
+            failed_leases: RefCell::default(),
+            has_verified_survivors: Cell::new(true),
+        }
     }
 
     /// Returns the risk that stops this recovery in the pool that `survivors` have.
@@ -130,7 +152,34 @@ impl Recovery {
         &self,
         work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
     ) -> Result<T, RecoveryError> {
-        self.open_lease().await?.run_and_release(work).await
+        self.is_interrupted.set(false);
+        let result = self.open_lease().await?.run_and_release(work).await;
+        self.is_interrupted.set(matches!(result, Err(RecoveryError::Unavailable(_))));
+        result
+    }
+
+    /// Runs `step` again when one of its leases has ended early, as after a pause or in a new epoch. `step` must be
+    /// safe to repeat after an interruption at any point.
+    pub async fn repeat_step<T>(
+        &self,
+        step: impl AsyncFn() -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let mut restart_count = 0;
+        loop {
+            match step().await {
+                Err(RecoveryError::Unavailable(error))
+                    if self.is_interrupted.take()
+                        && !error.is_permanent()
+                        && restart_count < MAX_STEP_RESTARTS
+                        && !self.joiner.fabric.has_bug(SeededBug("recover-without-restart")) =>
+                {
+                    tracing::info!(%error, "a step of the recovery starts again");
+                    self.joiner.fabric.count_event("recovery_step_restarted");
+                    restart_count += 1;
+                }
+                result => return result,
+            }
+        }
     }
 
     /// As [`Recovery::inspect_pool`], and `work` can also read the groups of lost shards that a recovery would keep.
@@ -155,6 +204,7 @@ impl Recovery {
         let run_as_owner = async |survivors: &Survivors| {
             self.verify_ownership(survivors)?;
             let lease = survivors.lease.to_complete().expect("no member is missing");
+            self.revoke_earlier_leases(&survivors.lease).await?;
             if let Some(address) = survivors.former_copies.unreachable_address.clone() {
                 self.verify_acceptance(RecoveryRisk::UnreachableCopy { address })?;
             }
@@ -164,7 +214,20 @@ impl Recovery {
             let sources = shards.map(|it| Some(it.primary)).collect();
             work(&survivors.with_sources(sources, GroupSources::new())).await
         };
-        self.inspect_pool(run_as_owner).await
+        self.inspect_pool(run_as_owner).await.inspect(|_| self.failed_leases.borrow_mut().clear())
+    }
+
+    /// Fences the writes of failed steps, which a paused member would execute among those of `lease`. That
+    /// counts as failed until its step has succeeded.
+    async fn revoke_earlier_leases(&self, lease: &PartialLease) -> Result<(), JoinError> {
+        let mut calls = Vec::new();
+        for &id in self.failed_leases.borrow().iter() {
+            let call = Call::Revoke { lease: id };
+            calls.extend(lease.list_links().map(|(_, link)| send_call(link, &call)));
+        }
+        try_join_all(calls).await?;
+        self.failed_leases.replace(vec![lease.id]);
+        Ok(())
     }
 
     /// Stops all sessions and removes the missing members. Restarted ones rejoin empty.
@@ -189,6 +252,13 @@ impl Recovery {
             self.find_refusal(survivors).map_or(Ok(()), Err)?;
             if risk.is_some_and(|risk| risk.may_serve_old_data()) {
                 may_have_old_data.set(true);
+            }
+            // The configuration does not tell what a previous owner has trusted.
+            if may_have_old_data.get()
+                || survivors.is_unverified
+                || lease.configuration.is_recovering()
+            {
+                self.has_verified_survivors.set(false);
             }
             let reinstatement = lease.prepare_reinstatement(&self.joiner).await?;
             if reinstatement.is_some() {
@@ -217,14 +287,19 @@ impl Recovery {
         Ok(())
     }
 
+    /// Returns whether [`Recovery::acquire_pool`] has proved that the survivors have the latest data.
+    pub fn has_verified_survivors(&self) -> bool {
+        self.has_verified_survivors.get()
+    }
+
     /// Replaces the loss record of the configuration. With `is_finished`, sessions start again.
     pub async fn commit_progress(
         &self,
         loss_record: Option<LossRecord>,
         is_finished: bool,
     ) -> Result<(), RecoveryError> {
-        self.run_exclusively(async |_| Ok(())).await?;
-        let epoch = self.configuration.borrow().as_ref().expect("a lease was open").epoch;
+        self.repeat_step(async || self.run_exclusively(async |_| Ok(())).await).await?;
+        let epoch = self.get_configuration().epoch;
         let plan_change = async |survivors: &Survivors| {
             let configuration = &survivors.lease.configuration;
             if configuration.epoch == epoch {
@@ -238,9 +313,9 @@ impl Recovery {
         self.propose_changes(plan_change).await
     }
 
-    /// Returns [`Configuration::salvage_epoch`] as the last step has seen it.
-    pub fn get_salvage_epoch(&self) -> Epoch {
-        self.configuration.borrow().as_ref().map_or(Epoch(0), |it| it.salvage_epoch)
+    /// Returns the configuration of the latest lease. A step must have run.
+    pub fn get_configuration(&self) -> Rc<Configuration> {
+        self.configuration.borrow().clone().expect("a lease was open")
     }
 
     fn verify_acceptance(&self, risk: RecoveryRisk) -> Result<(), RecoveryRisk> {
@@ -264,7 +339,6 @@ impl Recovery {
         plan_change: impl AsyncFn(&Survivors) -> Result<Option<Change>, RecoveryError>,
     ) -> Result<(), RecoveryError> {
         let fabric = &self.joiner.fabric;
-        let deadline = fabric.get_time() + STEP_TIMEOUT;
         let run_ballot = async |survivors: &Survivors| {
             let Some(change) = plan_change(survivors).await? else { return Ok(()) };
             let lease = &survivors.lease;
@@ -281,28 +355,52 @@ impl Recovery {
             }
             Err(JoinError::Reconfiguring.into())
         };
-        loop {
-            match self.inspect_pool(&run_ballot).await {
-                Err(RecoveryError::Unavailable(JoinError::Reconfiguring))
-                    if fabric.get_time() < deadline =>
-                {
-                    sleep_randomly(fabric, 8 * fabric.get_round_trip()).await;
+        let run_ballots = async || {
+            let deadline = fabric.get_time() + STEP_TIMEOUT;
+            loop {
+                match self.inspect_pool(&run_ballot).await {
+                    Err(RecoveryError::Unavailable(JoinError::Reconfiguring))
+                        if fabric.get_time() < deadline =>
+                    {
+                        sleep_randomly(fabric, 8 * fabric.get_round_trip()).await;
+                    }
+                    result => return result,
                 }
-                result => return result,
             }
-        }
+        };
+        self.repeat_step(run_ballots).await
     }
 
+    /// Waits for the servers that have become silent since the first lease. The operator has not given those up.
     async fn open_lease(&self) -> Result<Survivors, JoinError> {
         let fabric = &self.joiner.fabric;
         let deadline = fabric.get_time() + STEP_TIMEOUT;
         loop {
-            match self.open_lease_once().await {
-                Err(error) if self.joiner.is_retryable(&error) && fabric.get_time() < deadline => {
-                    sleep_randomly(fabric, TICK).await;
-                }
-                result => return result,
+            // An attempt that a pause of this process has prolonged is not the last one.
+            let mut is_last_attempt = fabric.get_time() >= deadline;
+            let result = self.open_lease_once().await;
+            if fabric.has_bug(SeededBug("recover-with-stale-clock")) {
+                is_last_attempt = fabric.get_time() >= deadline;
             }
+            match result {
+                Ok(survivors) => {
+                    let silent = survivors.list_silent_addresses();
+                    let is_awaited = |absent: &BTreeSet<_>| !silent.is_subset(absent);
+                    if is_last_attempt
+                        || fabric.has_bug(SeededBug("recover-ignores-new-silence"))
+                        || !self.absent_addresses.borrow().as_ref().is_some_and(is_awaited)
+                    {
+                        self.absent_addresses.borrow_mut().get_or_insert_default().extend(silent);
+                        return Ok(survivors);
+                    }
+                    survivors.lease.release().await;
+                }
+                Err(error) if is_last_attempt || !self.joiner.is_retryable(&error) => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+            sleep_randomly(fabric, TICK).await;
         }
     }
 
@@ -391,6 +489,13 @@ impl Survivors {
         }
     }
 
+    /// Copies the time of the latest dump to the members that have just joined, so that it outlasts a further
+    /// loss. Only the owner may call this.
+    pub async fn replicate_dump_time(&self) -> Result<(), JoinError> {
+        let lease = self.lease.to_complete().expect("the owner has every member");
+        lease.raise_dump_time(lease.read_dump_time().await?).await
+    }
+
     /// Returns the leases from which no worker has taken a lock.
     pub async fn list_unrevoked_leases(&self) -> Result<UnrevokedLeases, JoinError> {
         self.lease.list_unrevoked_leases().await
@@ -452,6 +557,14 @@ impl Survivors {
         };
         let locked = (0..GROUP_NODES).filter(|&index| words.get_word(index as usize) != 0);
         try_join_all(locked.map(roll_back)).await.map(drop)
+    }
+
+    /// Returns the addresses of the silent members, and that of a needed former member which does not answer.
+    fn list_silent_addresses(&self) -> BTreeSet<String> {
+        let members = self.lease.configuration.members.iter().zip(&self.errors);
+        let silent = members.filter(|(_, error)| error.as_ref().is_some_and(JoinError::is_silence));
+        let addresses = silent.map(|(member, _)| member.address.clone());
+        addresses.chain(self.former_copies.unreachable_address.clone()).collect()
     }
 
     fn with_sources(&self, sources: Vec<Option<Replica>>, groups: GroupSources) -> Self {

@@ -57,7 +57,7 @@ pub use key::copy_bytes;
 pub use maintenance::estimate_load_bytes;
 pub use options::EngineOptions;
 pub use request::*;
-pub use restore::{KeyRangeSet, PoolHistory, RestoreAccess, read_pool_history};
+pub use restore::{KeyRangeSet, PoolHistory, RestoreAccess, read_pool_history, record_dump_time};
 pub use salvage::{RecoveryOptions, RecoveryReport, recover_pool};
 pub use setup::format_pool;
 #[doc(hidden)]

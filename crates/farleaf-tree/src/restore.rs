@@ -13,7 +13,7 @@ use crate::request::KeyRange;
 use crate::salvage::convert_span;
 use crate::setup::check_written;
 
-/// The number of times that [`read_pool_history`] starts again because its lease has ended.
+/// The number of times that [`run_with_lease`] starts again because its lease has ended.
 const MAX_RESTARTS: u32 = 16;
 
 /// How the workers of a restore differ from others.
@@ -52,6 +52,12 @@ pub struct PoolHistory {
     /// The last epoch with a session before the lost ranges were first listed, if that is known. A complete dump
     /// from a later one is newer than all data that has survived.
     pub surviving_epoch: Option<u64>,
+    /// Whether the recovery that first listed them has proved that the surviving data is the latest.
+    pub has_verified_survivors: bool,
+    /// The `loss_epoch` before that recovery, or 0 if that is unknown.
+    pub previous_loss_epoch: u64,
+    /// The latest time from [`record_dump_time`] that a member has, or 0.
+    pub dump_time_ms: u64,
     /// The epoch of the last recovery that may have lost entries, or 0.
     pub loss_epoch: u64,
     /// The lost ranges whose loss is not accepted, in ascending order.
@@ -64,6 +70,8 @@ pub struct PoolHistory {
     pub loss_record: Option<(LossRecord, Vec<u8>)>,
     /// Whether they were restored only before the last recovery, which may have added others.
     pub has_outdated_repair: bool,
+    /// Whether the mixed ranges may have entries from a restore of which `restore` has no record.
+    pub has_untracked_repairs: bool,
     /// The progress of restores.
     pub restore: RestoreState,
     /// Whether the tree has taken a write since the pool was formatted.
@@ -75,30 +83,64 @@ pub async fn read_pool_history(
     fabric: &Rc<Fabric>,
     addresses: &[String],
 ) -> Result<PoolHistory, JoinError> {
+    run_with_lease(fabric, addresses, read_and_release).await
+}
+
+/// Stores the time of a new dump on every member, and returns it. It is at least `min_time_ms`, and above each
+/// time that a member has.
+pub async fn record_dump_time(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    min_time_ms: u64,
+) -> Result<u64, JoinError> {
+    let record_time = async |lease: &Lease| {
+        let store_time = async {
+            let time_ms = min_time_ms.max(lease.read_dump_time().await? + 1);
+            lease.raise_dump_time(time_ms).await.map(|()| time_ms)
+        };
+        let result = lease.run_with_heartbeats(store_time).await;
+        lease.release().await;
+        result?
+    };
+    run_with_lease(fabric, addresses, record_time).await
+}
+
+/// Runs `work` under a new lease, which it must release.
+async fn run_with_lease<T>(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    work: impl AsyncFn(&Lease) -> Result<T, JoinError>,
+) -> Result<T, JoinError> {
     fabric.enable_flow_control();
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     for _ in 0..MAX_RESTARTS {
         let lease = join_with_timeout(&joiner).await?;
-        if let Ok(history) = read_and_release(&lease).await {
-            return Ok(history);
+        if let Ok(output) = work(&lease).await {
+            return Ok(output);
         }
     }
     Err(JoinError::Reconfiguring)
 }
 
 async fn read_and_release(lease: &Lease) -> Result<PoolHistory, JoinError> {
-    let reads = async { futures::try_join!(read_current_record(lease), check_written(lease)) };
+    let reads = async {
+        futures::try_join!(read_current_record(lease), check_written(lease), lease.read_dump_time())
+    };
     let result = lease.run_with_heartbeats(reads).await;
     lease.release().await;
-    let (record, is_written) = result??;
+    let (record, is_written, dump_time_ms) = result??;
     let (configuration, list) = (&lease.configuration, record.decode_list(|| None));
     Ok(PoolHistory {
         pool_id: configuration.pool_id,
         epoch: configuration.epoch.0,
         surviving_epoch: Some(list.session_epoch).filter(|&epoch| epoch > 0),
+        has_verified_survivors: list.has_verified_survivors,
+        previous_loss_epoch: list.first_epoch,
+        dump_time_ms,
         loss_epoch: configuration.salvage_epoch.0,
         lost_ranges: KeyRangeSet(list.merge_classes()).list_ranges(),
         has_outdated_repair: list.has_outdated_repair(configuration),
+        has_untracked_repairs: list.has_untracked_repairs,
         emptied_ranges: KeyRangeSet(list.emptied).list_ranges(),
         mixed_ranges: KeyRangeSet(list.mixed).list_ranges(),
         loss_record: configuration.loss_record.zip(record.join_chunks()),

@@ -4,12 +4,13 @@ mod drills;
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
 use farleaf::{Options, admin};
-use farleaf_launcher::{Node, list_addresses};
+use farleaf_launcher::{MemorySettings, Node, list_addresses};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -26,10 +27,64 @@ struct Site {
 impl Site {
     fn start(server_count: usize, entries: &Entries) -> Self {
         let site = Self { pool: Pool::start(server_count), directory: TempDir::new().unwrap() };
-        let client = site.pool.connect_client();
+        site.store_entries(entries);
+        site
+    }
+
+    /// As [`Site::start`], and the servers have images.
+    fn start_durable(server_count: usize, entries: &Entries) -> Self {
+        let directory = TempDir::new().unwrap();
+        let data_directory = Some(directory.path().to_owned());
+        let settings = MemorySettings { data_directory, ..MemorySettings::new(24 << 20) };
+        let nodes = create_launcher().start_memory_servers(server_count, &settings, None).unwrap();
+        let site = Self { pool: Pool { nodes }, directory };
+        site.run("init");
+        site.store_entries(entries);
+        site
+    }
+
+    fn store_entries(&self, entries: &Entries) {
+        let client = self.pool.connect_client();
         client.put_many(entries).unwrap();
         client.close();
-        site
+    }
+
+    fn list_data_directories(&self) -> Vec<PathBuf> {
+        let ports = self.pool.nodes.iter().map(|it| it.get_address().rsplit_once(':').unwrap().1);
+        ports.map(|port| self.directory.path().join(port)).collect()
+    }
+
+    /// Returns the images of the first `count` servers, without a restart.
+    fn copy_images(&mut self, count: usize) -> Vec<Vec<u8>> {
+        self.pool.nodes.iter_mut().for_each(|node| node.pause());
+        let read_image = |directory: &PathBuf| fs::read(directory.join("image")).unwrap();
+        let images = self.list_data_directories()[..count].iter().map(read_image).collect();
+        self.pool.nodes.iter_mut().for_each(|node| node.resume());
+        images
+    }
+
+    /// Restarts the first servers from `images`, and the others empty.
+    fn resume_from_images(&mut self, images: Vec<Vec<u8>>) {
+        self.pool.nodes.iter_mut().for_each(|node| node.kill());
+        let directories = self.list_data_directories();
+        directories.iter().for_each(|directory| fs::remove_dir_all(directory).unwrap());
+        for (directory, image) in directories.iter().zip(images) {
+            fs::create_dir(directory).unwrap();
+            fs::write(directory.join("image"), image).unwrap();
+        }
+        self.pool.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    }
+
+    /// Restores `dump` into this new pool from a stream, and requires that the pool is closed before its first byte.
+    fn restore_from_stream(&self, dump: &[u8]) {
+        let mut command = self.create_command("restore -");
+        let mut restore = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        wait_until("the pool is closed", || {
+            !self.create_command("scan").output().unwrap().status.success()
+        });
+        self.expect_refusal("put key:000000 newer", "a restore has exclusive use of the pool");
+        restore.stdin.take().unwrap().write_all(dump).unwrap();
+        assert!(restore.wait().unwrap().success());
     }
 
     fn create_command(&self, line: &str) -> Command {
@@ -269,6 +324,7 @@ fn a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range() {
     });
     client.close();
     site.run("dump index.dump");
+    site.run("dump --format-version 2 undated.dump");
     site.pool.nodes.iter_mut().for_each(|node| node.kill());
     site.pool.nodes.iter_mut().for_each(|node| node.restart().unwrap());
     evicted.resume();
@@ -276,6 +332,55 @@ fn a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range() {
     let output = run_to_exit(&mut site.create_command("recover --json --force --accept-loss"), 1);
     site.write_file("lost.json", output.stdout);
     site.expect_refusal("restore --ranges lost.json index.dump", "into a new pool");
+    site.expect_refusal("restore --ranges lost.json undated.dump", "nothing proves");
+    site.run("restore --ranges lost.json --fill-absent undated.dump");
+}
+
+#[test]
+fn a_dump_that_is_newer_than_the_images_of_its_own_epoch_repairs_no_range() {
+    let entries = create_entries(300, 10_000);
+    let mut site = Site::start_durable(4, &entries);
+    site.run("dump old.dump");
+    let old_images = site.copy_images(2);
+    site.run("delete --from key:000200");
+    site.run("dump new.dump");
+    site.resume_from_images(old_images);
+    let output = run_to_exit(&mut site.create_command("recover --json --force"), 1);
+    site.write_file("lost.json", output.stdout);
+    site.expect_refusal("restore --ranges lost.json new.dump", "into a new pool");
+    site.run("restore --ranges lost.json old.dump");
+    site.run("recover --accept-loss");
+    site.assert_entries(&entries);
+}
+
+#[test]
+fn a_dump_keeps_a_file_that_is_newer_than_the_images_of_all_servers() {
+    let mut site = Site::start_durable(3, &create_entries(10, 1));
+    let list_kept_names = |site: &Site| {
+        let names = fs::read_dir(&site.directory).unwrap().map(|it| it.unwrap().file_name());
+        Vec::from_iter(names.flat_map(|it| it.into_string()).filter(|it| it.contains(".before-")))
+    };
+    site.run("dump index.dump");
+    let old_images = site.copy_images(3);
+    site.run("put key:000000 newer");
+    site.run("dump index.dump");
+    let newer_dump = site.read_file("index.dump");
+    site.resume_from_images(old_images);
+    site.run("dump index.dump");
+    site.run("dump index.dump");
+    let kept_dumps = Vec::from_iter(list_kept_names(&site).iter().map(|it| site.read_file(it)));
+    assert!(kept_dumps == [newer_dump], "{} dumps are kept", kept_dumps.len());
+}
+
+#[test]
+fn a_streamed_dump_after_a_repair_lets_the_scheduled_dump_go_on() {
+    let (mut site, ..) = start_changed_site();
+    drop(site.lose_servers("lost.json"));
+    site.run("restore --ranges lost.json old.dump");
+    site.run("recover --accept-loss");
+    site.expect_refusal("dump old.dump", "needed for the repair");
+    site.create_shell_command("dump - >repaired.dump").expect_success();
+    site.run("dump old.dump");
 }
 
 #[test]
@@ -296,14 +401,7 @@ fn a_recovery_that_loses_nothing_does_not_stop_the_scheduled_dump() {
 fn a_new_pool_answers_nobody_before_the_first_byte_of_its_dump() {
     let (source, target) = (Site::start(3, &create_entries(1, 1)), Site::start(3, &Entries::new()));
     source.run("dump index.dump");
-    let mut command = target.create_command("restore -");
-    let mut restore = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    wait_until("the pool is closed", || {
-        !target.create_command("scan").output().unwrap().status.success()
-    });
-    target.expect_refusal("put key:000000 newer", "a restore has exclusive use of the pool");
-    restore.stdin.take().unwrap().write_all(&source.read_file("index.dump")).unwrap();
-    assert!(restore.wait().unwrap().success());
+    target.restore_from_stream(&source.read_file("index.dump"));
     target.assert_entries(&create_entries(1, 1));
 }
 
@@ -502,4 +600,28 @@ fn a_dump_waits_for_its_timeout_if_the_pool_stops_after_the_last_page() {
         })
     });
     assert_eq!(size.unwrap().entry_count, 1);
+}
+
+/// See journal/bug-holes-in-repair-rules.md.
+#[test]
+#[should_panic(expected = "known issue: the list takes the room of the repair")]
+fn a_full_pool_with_long_keys_has_room_for_its_repair() {
+    let mut site = Site::start(3, &Entries::new());
+    let (client, mut random) = (site.pool.connect_client(), fastrand::Rng::with_seed(1));
+    // Each lost value is a range with two long fences, and no packing makes a value smaller.
+    let mut create_entry = |_| (format!("{:k>255}", random.u64(..)), [1; 3000]);
+    while client.put_many((0..64).map(&mut create_entry)).is_ok() {}
+    client.close();
+    site.run("dump index.dump");
+    site.pool.nodes[..2].iter_mut().for_each(|node| node.kill());
+    site.pool.nodes[..2].iter_mut().for_each(|node| node.restart().unwrap());
+    let output = run_to_exit(&mut site.create_command("recover --json --force --accept-loss"), 1);
+    site.write_file("lost.json", output.stdout);
+    let output = site.create_command("restore --ranges lost.json index.dump").output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !message.contains("the pool is full"),
+        "known issue: the list takes the room of the repair"
+    );
+    assert!(output.status.success(), "{message}");
 }

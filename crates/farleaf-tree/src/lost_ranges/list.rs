@@ -1,13 +1,17 @@
 //! The lost ranges of a pool, divided by what their leaves hold. That decides what a restore may change there.
 //!
 //! The encoding is a sequence of fences, each after its length in 2 bytes. Each pair is a range, in ascending order,
-//! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the two epochs.
-//! Commit `55b4b4f5` writes none, so its ranges are all mixed. It ignores that fence and the repetitions.
+//! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the two epochs and a
+//! byte of flags. Without the epochs, all ranges are mixed. Release 0.6.0 ignores the flags. Commit `55b4b4f5` writes no
+//! such fence, and ignores it and the repetitions.
 
 use farleaf_membership::Configuration;
 
 use super::LostRanges;
 use crate::request::{Bytes, Span};
+
+const VERIFIED_FLAG: u8 = 1;
+const TRACKED_REPAIRS_FLAG: u8 = 2;
 
 /// The three classes are disjoint.
 #[derive(Clone, Default)]
@@ -22,6 +26,10 @@ pub(crate) struct LossList {
     pub(crate) first_epoch: u64,
     /// The last epoch with a session before that recovery, in the history that has survived, or 0 if that is unknown.
     pub(crate) session_epoch: u64,
+    /// Whether that recovery is known to have proved that the surviving data is the latest.
+    pub(crate) has_verified_survivors: bool,
+    /// Whether the list may come from commit `55b4b4f5`, which restores export files without a trace.
+    pub(crate) has_untracked_repairs: bool,
 }
 
 impl LossList {
@@ -67,6 +75,7 @@ impl LossList {
                 return None;
             }
             bytes = encode_spans(spans.iter());
+            push_fence(&mut bytes, &[self.encode_flags()]);
             let join_pair = |pair: &[Span]| Span {
                 low: pair[0].low.clone(),
                 high: pair[pair.len() - 1].high.clone(),
@@ -84,12 +93,16 @@ impl LossList {
         spans.sort_by_key(|span| &span.low);
         let mut bytes = encode_spans(spans.into_iter());
         if !bytes.is_empty() {
-            push_fence(
-                &mut bytes,
-                &[self.first_epoch, self.session_epoch].map(u64::to_le_bytes).concat(),
-            );
+            let mut fence = [self.first_epoch, self.session_epoch].map(u64::to_le_bytes).concat();
+            fence.push(self.encode_flags());
+            push_fence(&mut bytes, &fence);
         }
         bytes
+    }
+
+    fn encode_flags(&self) -> u8 {
+        (u8::from(self.has_verified_survivors) * VERIFIED_FLAG)
+            | (u8::from(!self.has_untracked_repairs) * TRACKED_REPAIRS_FLAG)
     }
 
     pub(crate) fn decode(mut bytes: &[u8]) -> Self {
@@ -110,7 +123,17 @@ impl LossList {
         }
         let [emptied, current, mixed] = classes.map(LostRanges::from_spans);
         let [first_epoch, session_epoch] = epochs.unwrap_or_default().map(u64::from_le_bytes);
-        Self { emptied, current, mixed, first_epoch, session_epoch }
+        let flags = rest.first().and_then(|it| it.as_chunks::<8>().1.first()).map_or(0, |it| *it);
+        Self {
+            has_verified_survivors: flags & VERIFIED_FLAG != 0,
+            has_untracked_repairs: flags & TRACKED_REPAIRS_FLAG == 0
+                && !mixed.get_spans().is_empty(),
+            emptied,
+            current,
+            mixed,
+            first_epoch,
+            session_epoch,
+        }
     }
 }
 
@@ -160,16 +183,23 @@ mod tests {
                 [a, b && !a && !c, c && !a]
             }));
             let mut list = LossList { mixed, first_epoch: 7, ..LossList::default() };
+            list.has_verified_survivors = random.bool();
             list.add_current(spans[1].clone());
             list.add_emptied(spans[0].clone());
             assert_eq!(list_classes(&LossList::decode(&list.encode())), expected);
 
             let max_bytes = random.usize(..=list.encode().len().max(1) - 1);
             let Some(bytes) = list.encode_within(max_bytes) else {
-                assert!(max_bytes < 6, "one range fits {max_bytes} bytes");
+                assert!(max_bytes < 9, "one range and the flags fit {max_bytes} bytes");
                 continue;
             };
             assert!(bytes.len() <= max_bytes);
+            for decoded in [&list.encode(), &bytes].map(|bytes| LossList::decode(bytes)) {
+                let is_verified = list.has_verified_survivors && !bytes.is_empty();
+                assert!(
+                    decoded.has_verified_survivors == is_verified && !decoded.has_untracked_repairs
+                );
+            }
             for (actual, exact) in list_classes(&LossList::decode(&bytes)).iter().zip(expected) {
                 assert!(!actual[0] && !actual[1] && (actual[2] || !exact.contains(&true)));
             }
@@ -181,5 +211,6 @@ mod tests {
         let list = LossList::decode(b"\0\0\x01\0\x02\x01\0\x17\0\0");
         let listed = (0..KEY_COUNT).map(|key| [false, false, !(2..23).contains(&key)]);
         assert_eq!((list_classes(&list), list.first_epoch), (listed.collect(), 0));
+        assert!(list.has_untracked_repairs && !list.has_verified_survivors);
     }
 }

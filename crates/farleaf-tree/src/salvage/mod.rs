@@ -113,7 +113,8 @@ pub async fn recover_pool(
         let (damage, refusal) = (survivors.get_damage(), recovery.find_refusal(survivors));
         Ok((damage, refusal, survivors.get_configuration().clone(), record))
     };
-    let (damage, refusal, configuration, record) = recovery.inspect_pool(inspect).await?;
+    let (damage, refusal, configuration, record) =
+        recovery.repeat_step(async || recovery.inspect_pool(inspect).await).await?;
     let mut loss_list = record.decode_list(|| None);
     refresh_clock(fabric).await;
     let needs_repair =
@@ -129,7 +130,8 @@ pub async fn recover_pool(
     let mut is_accepted = false;
     if let Some(refusal) = &report.refusal {
         if *refusal != RecoveryRisk::UnfinishedRepair {
-            let nodes = recovery.preview_pool(async |it| survey_pool(fabric, it, false).await);
+            let survey = async |it: &Survivors| survey_pool(fabric, it, false).await;
+            let nodes = recovery.repeat_step(async || recovery.preview_pool(survey).await);
             // The pool may be in use, so the survey can have met a leaf both before and after its split.
             if let Ok(survey) = nodes.await?.select_nodes(fabric, || read_list_copy(&configuration))
             {
@@ -142,25 +144,31 @@ pub async fn recover_pool(
     {
         recovery.acquire_pool().await?;
         let get_configuration = async |it: &Survivors| Ok(it.get_configuration().clone());
-        let acquired = recovery.run_exclusively(get_configuration).await?;
+        let read_configuration = async || recovery.run_exclusively(get_configuration).await;
+        let acquired = recovery.repeat_step(read_configuration).await?;
         if acquired.needs_salvage() {
             let export =
                 |layers: &[Entries]| export(&acquired, layers).map_err(RecoveryError::Export);
-            let salvage = |max_record_nodes| {
-                salvage_pool(
-                    fabric,
-                    &recovery,
-                    &acquired,
-                    export,
-                    &read_list_copy,
-                    max_record_nodes,
-                )
+            let run_salvage = async || {
+                // An interrupted salvage may have replaced the loss record.
+                let latest = recovery.get_configuration();
+                let salvage = |max_record_nodes| {
+                    salvage_pool(
+                        fabric,
+                        &recovery,
+                        &latest,
+                        export,
+                        &read_list_copy,
+                        max_record_nodes,
+                    )
+                };
+                match salvage(usize::MAX).await {
+                    Err(RecoveryError::PoolFull) => salvage(0).await,
+                    result => result,
+                }
             };
             let entry_count;
-            (entry_count, loss_list) = match salvage(usize::MAX).await {
-                Err(RecoveryError::PoolFull) => salvage(0).await,
-                result => result,
-            }?;
+            (entry_count, loss_list) = recovery.repeat_step(run_salvage).await?;
             report.entries = Some(entry_count);
         } else {
             // Another recovery may have replaced the list since this one began.
@@ -169,7 +177,7 @@ pub async fn recover_pool(
             loss_list = release_pool(fabric, &recovery, acquired.loss_record, is_accepted).await?;
         }
     }
-    report.loss_epoch = recovery.get_salvage_epoch().0;
+    report.loss_epoch = recovery.get_configuration().salvage_epoch.0;
     report.first_export_epoch = loss_list.first_epoch;
     report.lost_ranges = loss_list.merge_classes().get_spans().iter().map(convert_span).collect();
     report.is_acceptance_deferred = options.accept_loss
@@ -200,11 +208,11 @@ async fn release_pool(
     record: Option<LossRecord>,
     is_accepted: bool,
 ) -> Result<LossList, RecoveryError> {
-    let stored = recovery.run_exclusively(async |it| read_loss_record(fabric, it).await).await?;
+    let read_list = async |it: &Survivors| read_loss_record(fabric, it).await;
+    let stored = recovery.repeat_step(async || recovery.run_exclusively(read_list).await).await?;
     if is_accepted {
-        recovery
-            .run_exclusively(async |it| Tables::free_record(it, &stored.pointers).await)
-            .await?;
+        let free_list = async |it: &Survivors| Tables::free_record(it, &stored.pointers).await;
+        recovery.repeat_step(async || recovery.run_exclusively(free_list).await).await?;
     }
     recovery.commit_progress(record.filter(|_| !is_accepted), true).await?;
     Ok(stored.decode_list(|| None))
@@ -238,8 +246,10 @@ async fn salvage_pool(
     if configuration.loss_record.is_none() {
         loss_list.first_epoch = configuration.salvage_epoch.0;
         loss_list.session_epoch = configuration.get_last_session_epoch(false).0;
+        loss_list.has_verified_survivors = recovery.has_verified_survivors();
     }
     let free_unlinked = async |survivors: &Survivors| {
+        survivors.replicate_dump_time().await?;
         // The inner nodes prove that claimed leaves are linked, until the tables say so.
         tables.write_changes(survivors).await?;
         tables.free_nodes(survivors, &unlinked).await

@@ -8,7 +8,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use farleaf_tree::{Bytes, KeyRange, PoolHistory};
+use farleaf_membership::Repair;
+use farleaf_tree::{Bytes, KeyRange, PoolHistory, record_dump_time};
 use serde::Serialize;
 
 use super::dump_format::{
@@ -18,6 +19,7 @@ use super::dump_target::{DumpTarget, resolve_target};
 use super::restore_target::permit_dumps;
 use super::{
     AdminError, connect_for_bulk_transfer, describe_file_error, estimate_status, read_pool_history,
+    retry_until_timeout, run_on_fabric,
 };
 use crate::{Cause, Error, Options, SnapshotEnd, blocking};
 
@@ -75,6 +77,7 @@ pub enum DumpRefusal {
 /// a failure, an existing file at `path` is unchanged, unless only the sync of its directory has failed.
 /// It replaces only a dump of the same pool that is newer than its last loss of data. Once another dump has been
 /// taken since that loss, it also takes the name of an earlier one, which it keeps as `PATH.before-loss-EPOCH`.
+/// A dump whose time no member has recorded is kept as `PATH.before-rollback-TIME`.
 /// With `O_TMPFILE` and `/proc`, an incomplete file has no name, so even a killed process leaves none behind.
 ///
 /// ```
@@ -129,6 +132,9 @@ pub fn dump_with_options(
         false => check_replacement(path, &source),
     };
     check_target()?;
+    if !dump_options.overwrite {
+        keep_unknown_dump(&target_path, &source)?;
+    }
     let mut restart_count = 0;
     let (file, size) = loop {
         let file = DumpTarget::create(target_path.clone()).map_err(describe_failure)?;
@@ -151,14 +157,10 @@ pub fn dump_with_options(
     check_cancellation()?;
     // Another file may have taken the name meanwhile.
     if check_target()? {
-        keep_earlier_dump(&target_path, source.origin.loss_epoch)?;
+        keep_earlier_dump(&target_path, &format!("before-loss-{}", source.origin.loss_epoch))?;
     }
     file.commit().map_err(describe_failure)?;
-    // The operator takes this dump once the repair is finished. No state of the pool tells the end of a replay.
-    let DumpOrigin { loss_epoch, is_partial, .. } = source.origin;
-    if loss_epoch > 0 && !is_partial && !source.permits_dump {
-        permit_dumps(options, loss_epoch);
-    }
+    source.permit_later_dumps();
     report_progress(size);
     Ok(size)
 }
@@ -170,10 +172,13 @@ pub fn dump_to_writer(
     dump_options: DumpOptions,
     mut report_progress: impl FnMut(DumpSize),
 ) -> Result<DumpSize, AdminError> {
-    DumpSource::open(options, dump_options)?.write_dump(output, AdminError::Output, |size| {
+    let source = DumpSource::open(options, dump_options)?;
+    let size = source.write_dump(output, AdminError::Output, |size| {
         report_progress(size);
         Ok(())
-    })
+    })?;
+    source.permit_later_dumps();
+    Ok(size)
 }
 
 /// Writes the ascending `entries` to a new file at `path`, durably. It replaces no file.
@@ -217,15 +222,30 @@ fn check_replacement(path: &Path, source: &DumpSource) -> Result<bool, AdminErro
     Err(AdminError::DumpRefused { path: path.to_owned(), refusal })
 }
 
-/// Gives the dump at `path` a second name, since it may have keys that the repair has not restored.
-fn keep_earlier_dump(path: &Path, loss_epoch: u64) -> Result<(), AdminError> {
-    let kept_path = path.with_added_extension(format!("before-loss-{loss_epoch}"));
+/// Keeps the dump at `path` if no member has its time, since they may all have resumed from older images. This
+/// precedes the new dump, whose time removes that evidence.
+fn keep_unknown_dump(path: &Path, source: &DumpSource) -> Result<(), AdminError> {
+    let origin = File::open(path).ok().and_then(|file| DumpReader::new(file).ok()?.origin);
+    match origin.filter(|it| it.has_recorded_time && it.loss_epoch == source.origin.loss_epoch) {
+        Some(DumpOrigin { time_ms, .. }) if time_ms > source.previous_time_ms => {
+            keep_earlier_dump(path, &format!("before-rollback-{time_ms}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Gives the dump at `path` a second name with `extension`, since it may have entries that the pool lacks.
+fn keep_earlier_dump(path: &Path, extension: &str) -> Result<(), AdminError> {
+    let kept_path = path.with_added_extension(extension);
     let get_identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
     // An interrupted dump may have created the link.
     if get_identity(&kept_path) != get_identity(path) {
         fs::hard_link(path, &kept_path).map_err(|error| describe_file_error(&kept_path, error))?;
     }
-    tracing::warn!("the dump from before the loss is kept as {}", kept_path.display());
+    tracing::warn!(
+        "the earlier dump may have entries that the pool lacks, and is kept as {}",
+        kept_path.display()
+    );
     Ok(())
 }
 
@@ -236,14 +256,18 @@ struct DumpSource<'a> {
     dump_options: DumpOptions,
     origin: DumpOrigin,
     lost_ranges: Vec<KeyRange>,
-    /// See [`Repair::permits_dump`](farleaf_membership::Repair::permits_dump).
+    /// See [`Repair::permits_dump`].
     permits_dump: bool,
+    /// The time of the newest dump that a repair has used, which the next repair must not take for a newer one.
+    repair_time_ms: u64,
+    /// See [`PoolHistory::dump_time_ms`].
+    previous_time_ms: u64,
 }
 
 impl<'a> DumpSource<'a> {
     fn open(options: &'a Options, dump_options: DumpOptions) -> Result<Self, AdminError> {
         let client = connect_for_bulk_transfer(options.clone())?;
-        let PoolHistory { pool_id, epoch, loss_epoch, lost_ranges, restore, .. } =
+        let PoolHistory { pool_id, epoch, loss_epoch, lost_ranges, restore, dump_time_ms, .. } =
             read_pool_history(options)?;
         let is_partial = !lost_ranges.is_empty();
         if restore.phase.get_owner().is_some() {
@@ -254,9 +278,49 @@ impl<'a> DumpSource<'a> {
             tracing::warn!("the dump leaves out {} lost key ranges", lost_ranges.len());
         }
         let node_bytes = estimate_status(options)?.used_bytes / 2;
-        let origin = DumpOrigin { pool_id, loss_epoch, node_bytes, is_partial, time_ms: 0, epoch };
-        let permits_dump = restore.get_repair().for_loss(loss_epoch).permits_dump;
-        Ok(Self { options, client, dump_options, origin, lost_ranges, permits_dump })
+        let origin = DumpOrigin {
+            pool_id,
+            loss_epoch,
+            node_bytes,
+            is_partial,
+            time_ms: 0,
+            has_recorded_time: !is_partial,
+            epoch,
+        };
+        let Repair { permits_dump, source_time_ms, .. } = restore.get_repair().for_loss(loss_epoch);
+        let repair_time_ms = source_time_ms.unwrap_or(0);
+        Ok(Self {
+            options,
+            client,
+            dump_options,
+            origin,
+            lost_ranges,
+            permits_dump,
+            repair_time_ms,
+            previous_time_ms: dump_time_ms,
+        })
+    }
+
+    /// The operator takes a complete dump once the repair is finished. No state of the pool tells the end of a replay.
+    fn permit_later_dumps(&self) {
+        let DumpOrigin { loss_epoch, is_partial, .. } = self.origin;
+        if loss_epoch > 0 && !is_partial && !self.permits_dump {
+            permit_dumps(self.options, loss_epoch);
+        }
+    }
+
+    /// Returns the time of a dump whose snapshot exists.
+    fn choose_time(&self) -> Result<u64, AdminError> {
+        let clock_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let min_time_ms = (clock_time.as_millis() as u64).max(self.repair_time_ms + 1);
+        if !self.origin.has_recorded_time {
+            return Ok(min_time_ms);
+        }
+        retry_until_timeout(self.options, || {
+            run_on_fabric(self.options, async |fabric, addresses| {
+                record_dump_time(fabric, addresses, min_time_ms).await
+            })
+        })
     }
 
     fn write_dump(
@@ -271,8 +335,7 @@ impl<'a> DumpSource<'a> {
             Error::SnapshotEnded(_) => AdminError::Snapshot(error),
             _ => AdminError::Scan(error),
         };
-        let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-        let origin = DumpOrigin { time_ms: time_ms as u64, ..self.origin };
+        let origin = DumpOrigin { time_ms: self.choose_time()?, ..self.origin };
         let mut writer = DumpWriter::new(output, self.dump_options.version, &origin)
             .map_err(describe_failure)?;
         for range in list_gaps(&self.lost_ranges) {
@@ -309,4 +372,49 @@ fn list_gaps(ranges: &[KeyRange]) -> Vec<KeyRange> {
         .zip(ends)
         .filter_map(|(start, end)| Some(KeyRange { start: start?, end: end? }))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admin::replace_server;
+    use crate::testing::TestCluster;
+
+    /// In the year 2096.
+    const FUTURE_TIME_MS: u64 = 4_000_000_000_000;
+
+    /// Returns the time of a dump that follows one from a machine whose clock is ahead, and the replacement of
+    /// `replaced_count` of three servers.
+    fn dump_after_wrong_clock(replaced_count: usize) -> u64 {
+        let mut cluster = TestCluster::start_with(3, |_| {});
+        let record_time = async |fabric: &_, addresses: &_| {
+            record_dump_time(fabric, addresses, FUTURE_TIME_MS).await
+        };
+        assert_eq!(run_on_fabric(&cluster.get_options(), record_time).unwrap(), FUTURE_TIME_MS);
+        let mut addresses = cluster.get_addresses().to_vec();
+        for index in 0..replaced_count {
+            let (options, new_address) = (Options::new(addresses.clone()), cluster.start_server());
+            replace_server(&options, &addresses[index], &new_address).unwrap();
+            addresses[index] = new_address;
+        }
+        let (options, mut bytes) = (Options::new(addresses).with_threads(1), Vec::new());
+        dump_to_writer(&options, &mut bytes, DumpOptions::default(), |_| {}).unwrap();
+        DumpReader::new(&bytes[..]).unwrap().origin.unwrap().time_ms
+    }
+
+    #[test]
+    fn the_times_of_dumps_increase_whatever_the_clocks_say() {
+        assert_eq!([0, 2].map(dump_after_wrong_clock), [FUTURE_TIME_MS + 1; 2]);
+    }
+
+    /// See journal/bug-holes-in-repair-rules.md.
+    #[test]
+    #[should_panic(expected = "known issue: no member has the time of the previous dump")]
+    fn the_times_of_dumps_increase_after_the_replacement_of_all_servers() {
+        let time_ms = dump_after_wrong_clock(3);
+        assert!(
+            time_ms > FUTURE_TIME_MS,
+            "known issue: no member has the time of the previous dump"
+        );
+    }
 }

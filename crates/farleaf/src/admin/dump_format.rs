@@ -19,6 +19,8 @@ const ORIGIN_BYTES: usize = 32;
 const EPOCH_BITS: u32 = 20;
 const EPOCH_MASK: u64 = (1 << EPOCH_BITS) - 1;
 const TIME_SHIFT: u32 = 1 + EPOCH_BITS;
+/// It shares a word with the size of the nodes, which is even. That size is an estimate to earlier releases too.
+const RECORDED_TIME_FLAG: u64 = 1;
 /// Payload length and entry count, 4 bytes each.
 const BLOCK_HEADER_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 8;
@@ -78,6 +80,8 @@ pub(super) struct DumpOrigin {
     pub(super) is_partial: bool,
     /// The milliseconds since 1970 at which its entries were current, or 0 if that is unknown.
     pub(super) time_ms: u64,
+    /// Whether every member of the pool has stored that time, which release 0.6.0 does not do.
+    pub(super) has_recorded_time: bool,
     /// The epoch of the pool when the dump began, if it has a time. The file has only its low bits.
     pub(super) epoch: u64,
 }
@@ -89,11 +93,17 @@ impl DumpOrigin {
         self.time_ms > 0 && (1..=EPOCH_MASK / 2).contains(&distance)
     }
 
+    /// Returns whether the dump is known to have begun in `epoch`.
+    pub(super) fn has_epoch(&self, epoch: u64) -> bool {
+        self.time_ms > 0 && (self.epoch ^ epoch) & EPOCH_MASK == 0
+    }
+
     fn encode(&self) -> Vec<u8> {
         let flags = self.time_ms << TIME_SHIFT
             | (self.epoch & EPOCH_MASK) << 1
             | u64::from(self.is_partial);
-        let words = [self.pool_id, self.loss_epoch, self.node_bytes, flags];
+        let size_word = self.node_bytes & !RECORDED_TIME_FLAG | u64::from(self.has_recorded_time);
+        let words = [self.pool_id, self.loss_epoch, size_word, flags];
         words.map(u64::to_le_bytes).concat()
     }
 
@@ -101,7 +111,7 @@ impl DumpOrigin {
     fn read_from(input: &mut impl Read, position: &mut Position) -> Result<Self, DumpFileError> {
         let mut words = [[0; 8]; (ORIGIN_BYTES + CHECKSUM_BYTES) / 8];
         input.read_exact(words.as_flattened_mut()).map_err(|it| describe_read_error(it, 0))?;
-        let [pool_id, loss_epoch, node_bytes, flags, checksum] = words.map(u64::from_le_bytes);
+        let [pool_id, loss_epoch, size_word, flags, checksum] = words.map(u64::from_le_bytes);
         if checksum != position.advance(&words.as_flattened()[..ORIGIN_BYTES], 0) {
             let reason = "the checksum of the header does not match";
             return Err(DumpFileError::Damaged { offset: 0, reason });
@@ -110,9 +120,10 @@ impl DumpOrigin {
         Ok(Self {
             pool_id,
             loss_epoch,
-            node_bytes,
+            node_bytes: size_word & !RECORDED_TIME_FLAG,
             is_partial,
             time_ms,
+            has_recorded_time: size_word & RECORDED_TIME_FLAG != 0,
             epoch: flags >> 1 & EPOCH_MASK,
         })
     }
@@ -365,6 +376,7 @@ mod tests {
         node_bytes: 4096,
         is_partial: true,
         time_ms: 0,
+        has_recorded_time: false,
         epoch: 0,
     };
 

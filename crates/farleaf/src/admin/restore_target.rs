@@ -84,6 +84,18 @@ pub enum RestoreRefusal {
     )]
     PoolPrecedesDump,
     #[error(
+        "nothing proves that the data which has survived is as new as the dump, so the keys outside the lost \
+         ranges may be out of date. Restore it into a new pool instead. If you know that no survivor was evicted \
+         or restored from a copy, pass --fill-absent"
+    )]
+    UnverifiedSurvivors,
+    #[error(
+        "the lost ranges have entries that may come from an export file or an older dump, and the pool cannot \
+         tell them from surviving ones. Restore the dump into a new pool instead. If you know that no other file \
+         was restored into them, pass --fill-absent"
+    )]
+    UnknownEntries,
+    #[error(
         "the dump leaves out ranges that were lost. Use your newest complete dump. {FILL_ADVICE}"
     )]
     PartialDump,
@@ -185,10 +197,19 @@ impl RestoreTarget {
         Ok(target)
     }
 
+    fn count_lost_entries(&self, ranges: &KeyRangeSet) -> Result<u64, AdminError> {
+        let mut options = self.options.clone();
+        options.engine.restore.enters_lost_ranges |= !self.history.lost_ranges.is_empty();
+        sum_over_ranges(&options, ranges, async |client, range| client.count(range).await)
+    }
+
     /// Checks that the pool may take a dump with `origin`, and changes nothing.
     pub(super) fn admit_source(&mut self, origin: Option<DumpOrigin>) -> Result<(), AdminError> {
         if let Some(report) = &self.restore_options.ranges {
             let plan = RepairPlan::new(&self.history, report, origin, &self.restore_options)?;
+            if self.count_lost_entries(&plan.required_empty_ranges)? > 0 {
+                return Err(RestoreRefusal::UnknownEntries.into());
+            }
             self.options.engine.restore.keeps_existing_values = plan.keeps_existing_values;
             self.repair = Some(plan);
         } else if !self.restore_options.overwrite && has_client_writes(&self.history) {
@@ -225,35 +246,17 @@ impl RestoreTarget {
             (access.repair_owner, access.enters_lost_ranges) = (owner, true);
         }
         let plan = self.repair.as_ref().expect("the caller has a plan");
-        self.sum_over_ranges(&plan.cleared_ranges, async |it, range| it.bulk_delete(range).await)?;
+        sum_over_ranges(&self.options, &plan.cleared_ranges, async |it, range| {
+            it.bulk_delete(range).await
+        })?;
         self.kept_entry_count = self.count_kept_entries()?;
-        if let Some(count @ 1..) =
-            self.kept_entry_count.filter(|_| !self.history.mixed_ranges.is_empty())
-        {
-            tracing::warn!(
-                "{count} entries of the lost ranges keep their values, since the pool cannot tell those that \
-                 have survived from those of an earlier restore"
-            );
-        }
         Ok(())
     }
 
     /// Counts the entries in the ranges of a repair that keeps existing values.
     fn count_kept_entries(&self) -> Result<Option<u64>, AdminError> {
         let plan = self.repair.as_ref().filter(|plan| plan.keeps_existing_values);
-        let count_entries = async |client: &Client, range| client.count(range).await;
-        plan.map(|plan| self.sum_over_ranges(&plan.stored_ranges, count_entries)).transpose()
-    }
-
-    fn sum_over_ranges(
-        &self,
-        ranges: &KeyRangeSet,
-        operation: impl AsyncFn(&Client, KeyRange) -> Result<u64, Error>,
-    ) -> Result<u64, AdminError> {
-        let client = connect_for_bulk_transfer(self.options.clone())?;
-        let calls = stream::iter(ranges.list_ranges()).map(|it| operation(client.as_async(), it));
-        let counts = calls.buffer_unordered(RANGE_CONCURRENCY);
-        block_on(counts.try_fold(0, async |sum, count| Ok(sum + count))).map_err(AdminError::Load)
+        plan.map(|plan| self.count_lost_entries(&plan.stored_ranges)).transpose()
     }
 
     /// Takes exclusive use of a new pool, or of one whose restore was interrupted.
@@ -329,6 +332,21 @@ impl Drop for RestoreTarget {
             );
         }
     }
+}
+
+fn sum_over_ranges(
+    options: &Options,
+    ranges: &KeyRangeSet,
+    operation: impl AsyncFn(&Client, KeyRange) -> Result<u64, Error>,
+) -> Result<u64, AdminError> {
+    let ranges = ranges.list_ranges();
+    if ranges.is_empty() {
+        return Ok(0);
+    }
+    let client = connect_for_bulk_transfer(options.clone())?;
+    let calls = stream::iter(ranges).map(|it| operation(client.as_async(), it));
+    let counts = calls.buffer_unordered(RANGE_CONCURRENCY);
+    block_on(counts.try_fold(0, async |sum, count| Ok(sum + count))).map_err(AdminError::Load)
 }
 
 /// A claimed pool counts as unwritten, because [`RestoreTarget::claim_pool`] checks and releases it.

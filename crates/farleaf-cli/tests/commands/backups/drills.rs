@@ -41,10 +41,10 @@ fn apply_change(client: &Client, change: &Change) {
 }
 
 impl Drill {
-    fn start(seed: u64, server_count: usize) -> Self {
+    fn start(seed: u64, start_site: impl FnOnce(&Entries) -> Site) -> Self {
         let mut model = create_entries(KEY_COUNT, 300);
         model.values_mut().step_by(20).for_each(|value| *value = value.repeat(40));
-        let (site, random) = (Site::start(server_count, &model), Rng::with_seed(seed));
+        let (site, random) = (start_site(&model), Rng::with_seed(seed));
         Self { site, random, model, dumps: vec![], changes_since_dump: vec![], value_count: 0 }
     }
 
@@ -168,6 +168,14 @@ impl Drill {
         }
     }
 
+    /// Replays the changes since the last dump, and requires that the pool then equals the model.
+    fn replay_changes(&self) {
+        let client = self.site.pool.connect_client();
+        self.changes_since_dump.iter().for_each(|change| apply_change(&client, change));
+        client.close();
+        self.site.assert_entries(&self.model);
+    }
+
     /// Requires that each key has its last state, or that of the newest dump if it was listed. Only the
     /// keys of leaves that are lost can have the latter.
     fn assert_no_key_precedes_dump(&self, report: &Value) {
@@ -184,7 +192,7 @@ impl Drill {
 
 fn run_drill(seed: u64) {
     let server_count = 3 + seed as usize % 3;
-    let mut drill = Drill::start(seed, server_count);
+    let mut drill = Drill::start(seed, |model| Site::start(server_count, model));
     let evicted = (server_count == 5).then(|| drill.evict_server());
     for _ in 0..drill.random.usize(2..4) {
         drill.write_changes();
@@ -219,12 +227,7 @@ fn run_drill(seed: u64) {
     let name = format!("{}.dump", drill.dumps.len() - 1);
     drill.site.expect_refusal(&format!("dump {name}"), "needed for the repair");
 
-    let client = drill.site.pool.connect_client();
-    for change in &drill.changes_since_dump {
-        apply_change(&client, change);
-    }
-    client.close();
-    drill.site.assert_entries(&drill.model);
+    drill.replay_changes();
 
     drill.site.run("dump repaired.dump");
     let old_dump = drill.site.read_file(&name);
@@ -233,26 +236,64 @@ fn run_drill(seed: u64) {
     assert!(drill.site.read_file(&kept_name) == old_dump);
 }
 
-/// `FARLEAF_DRILL_SEEDS=N` runs N seeds for each pool size.
-fn run_drills(first_seed: u64) {
+/// One or two of three servers resume from images that precede the last dump, and the operator trusts them.
+fn run_rollback_drill(seed: u64) {
+    let mut drill = Drill::start(seed, |model| Site::start_durable(3, model));
+    let (image_count, dump_count) = (1 + seed as usize % 2, drill.random.usize(2..4));
+    let (copy_index, mut images) = (drill.random.usize(..dump_count), Vec::new());
+    for index in 0..dump_count {
+        if index == copy_index {
+            images = drill.site.copy_images(image_count);
+        }
+        drill.write_changes();
+        drill.take_dump();
+    }
+    drill.write_changes();
+    drill.site.resume_from_images(images);
+    if image_count == 2 {
+        drill.site.pool.nodes[2].kill();
+    }
+    drill.site.expect_verdict("recover --force", "REFUSED");
+    let mut command = drill.site.create_command("recover --json --force --accept-loss");
+    drill.site.write_file("lost.json", command.output().unwrap().stdout);
+
+    let name = format!("{}.dump", dump_count - 1);
+    let dump = drill.site.read_file(&name);
+    drill
+        .site
+        .expect_refusal(&format!("restore --ranges lost.json {name}"), "nothing was restored");
+    drill.site.run("recover --accept-loss");
+    drill.site.expect_refusal(&format!("dump {name}"), "needed for the repair");
+    drill.site = Site::start(3, &Entries::new());
+    drill.site.restore_from_stream(&dump);
+    drill.replay_changes();
+}
+
+/// `FARLEAF_DRILL_SEEDS=N` runs N seeds for each test.
+fn run_drills(first_seed: u64, run_seed: fn(u64)) {
     let seed_count = std::env::var("FARLEAF_DRILL_SEEDS").map_or(2, |it| it.parse().unwrap());
     for seed in (first_seed..).step_by(3).take(seed_count) {
         eprintln!("seed {seed}");
-        run_drill(seed);
+        run_seed(seed);
     }
 }
 
 #[test]
 fn the_runbook_restores_every_key_after_the_loss_of_all_but_one_server() {
-    run_drills(0);
+    run_drills(0, run_drill);
 }
 
 #[test]
 fn the_runbook_restores_every_key_after_the_loss_of_two_servers() {
-    run_drills(1);
+    run_drills(1, run_drill);
 }
 
 #[test]
 fn the_runbook_restores_every_key_after_an_eviction_and_the_loss_of_two_servers() {
-    run_drills(2);
+    run_drills(2, run_drill);
+}
+
+#[test]
+fn the_runbook_restores_every_key_after_a_rollback_to_old_images() {
+    run_drills(0, run_rollback_drill);
 }

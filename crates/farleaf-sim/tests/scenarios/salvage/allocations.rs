@@ -8,7 +8,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_membership::RecoveryError;
 use farleaf_sim::{Cluster, ClusterOptions, ServerId, take_largest_allocation_bytes};
 use farleaf_tree::{Entries, RecoveryOptions, RecoveryReport, Request};
 
@@ -23,7 +22,7 @@ const MAX_ALLOCATION_BYTES: usize = 1 << 20;
 fn measure_recovery(
     computation_time: Duration,
     seeded_bug: Option<SeededBug>,
-) -> (Result<RecoveryReport, RecoveryError>, [usize; 2]) {
+) -> (Result<RecoveryReport, String>, [usize; 2]) {
     let mut options = ClusterOptions { server_count: 4, ..ClusterOptions::default() };
     (options.engine.max_node_entries, options.network.memory.capacity_bytes) = (Some(4), 128 << 20);
     let mut cluster = Cluster::new(1, options);
@@ -66,7 +65,10 @@ fn measure_recovery(
         cluster.run_for(computation_time);
         cluster.network.set_host_paused(host, false);
     }
-    (report.take().unwrap(), largest_bytes)
+    // A step that starts again would hide the timeout that has ended it.
+    let has_restarted = cluster.network.get_event_count("recovery_step_restarted") > 0;
+    let result = report.take().unwrap().map_err(|error| error.to_string());
+    (if has_restarted { Err("a step has started again".to_owned()) } else { result }, largest_bytes)
 }
 
 #[test]

@@ -8,6 +8,9 @@ use farleaf_tree::RecoveryOptions;
 
 use super::*;
 
+/// A recovery has opened its first lease after this many verbs. A server that is silent before counts as missing.
+const FIRST_LEASE_VERB_COUNT: u64 = 30;
+
 #[test]
 fn an_interrupted_acceptance_leaves_the_whole_list_to_the_next_recovery() {
     let create_damaged_pool = || {
@@ -93,4 +96,89 @@ fn a_recovery_that_cannot_reach_two_members_of_a_busy_pool_refuses() {
 #[test]
 fn a_recovery_finishes_one_whose_first_change_is_only_accepted() {
     [177, 1187].into_iter().for_each(|seed| run_random_loss(seed, None));
+}
+
+/// Runs a recovery, and calls `interrupt` once that has executed `verb_count` verbs. Returns `None` if it has fewer.
+fn run_interrupted_recovery(
+    cluster: &mut Cluster,
+    options: RecoveryOptions,
+    verb_count: u64,
+    interrupt: impl FnOnce(&mut Cluster, HostId),
+) -> Option<RecoveryReport> {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let recover = async move |it| recover_pool(&it, &addresses, options).await;
+    let (host, result) = cluster.network.spawn_task(recover);
+    cluster.wait_until(|Cluster { network, .. }| {
+        !network.is_host_running(host) || network.get_executed_verb_count(host) >= verb_count
+    });
+    cluster.network.is_host_running(host).then(|| interrupt(cluster, host))?;
+    cluster.wait_until(|cluster| !cluster.network.is_host_running(host));
+    Some(result.take().unwrap().unwrap_or_else(|it| panic!("after {verb_count} verbs: {it}")))
+}
+
+/// Requires that a salvage and an acceptance end as usual, at whichever verb `interrupt` is called.
+fn check_interrupted_recoveries(
+    seeded_bug: Option<SeededBug>,
+    interrupt: fn(&mut Cluster, HostId),
+) {
+    let mut event = RequiredEvent::new("recovery_step_restarted");
+    let create_damaged_pool = || {
+        let (mut cluster, worker) = create_loaded_pool(4);
+        (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+        (cluster, worker)
+    };
+    let expected = run_recovery(&mut create_damaged_pool().0, FORCE);
+    for (options, step) in [(FORCE, 61), (ACCEPT_LOSS, 11)] {
+        for verb_count in (FIRST_LEASE_VERB_COUNT..).step_by(step) {
+            let (mut cluster, worker) = create_damaged_pool();
+            if options.accept_loss {
+                run_recovery(&mut cluster, FORCE);
+            }
+            cluster.network.options.seeded_bug = seeded_bug;
+            let start = cluster.network.get_time();
+            let Some(report) =
+                run_interrupted_recovery(&mut cluster, options, verb_count, interrupt)
+            else {
+                break;
+            };
+            assert!(
+                report.refusal.is_none() && report.lost_ranges == expected.lost_ranges,
+                "after {verb_count} verbs: {report:?}"
+            );
+            if options.accept_loss {
+                cluster.record_accepted_loss(start, &report.lost_ranges);
+            } else {
+                accept_loss(&mut cluster);
+            }
+            assert_eq!(Some(cluster.scan_all(worker).len() as u64), expected.entries);
+            event.observe_network(&cluster.network);
+            assert_eq!(cluster.finish().leaked_nodes, 0);
+        }
+    }
+}
+
+fn pause_recovery(cluster: &mut Cluster, host: HostId) {
+    cluster.network.set_host_paused(host, true);
+    cluster.run_for(Duration::from_secs(12));
+    cluster.network.set_host_paused(host, false);
+}
+
+fn pause_survivor(cluster: &mut Cluster, _: HostId) {
+    cluster.network.set_server_paused(ServerId(3), true);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.network.set_server_paused(ServerId(3), false);
+}
+
+#[test]
+fn a_recovery_outlasts_a_pause_of_its_process() {
+    check_interrupted_recoveries(None, pause_recovery);
+    let bug = Some(SeededBug("recover-without-restart"));
+    assert!(catch_unwind(|| check_interrupted_recoveries(bug, pause_recovery)).is_err());
+}
+
+#[test]
+fn a_recovery_waits_for_a_survivor_that_pauses() {
+    check_interrupted_recoveries(None, pause_survivor);
+    let bug = Some(SeededBug("recover-ignores-new-silence"));
+    assert!(catch_unwind(|| check_interrupted_recoveries(bug, pause_survivor)).is_err());
 }
