@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
-use super::volume::{Device, FileIdentity, Volume};
+use super::volume::{Device, FileIdentity, FileStatus, Volume};
 use crate::redo::PAGE_BYTES;
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -128,6 +128,14 @@ impl Device for DiskFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
+    }
+
+    fn get_status(&self) -> io::Result<FileStatus> {
+        let metadata = self.file.metadata()?;
+        Ok(FileStatus {
+            length: metadata.len(),
+            changed_at: (metadata.ctime(), metadata.ctime_nsec()),
+        })
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::error::ImageError;
 use super::root::{LOG_FILE_OFFSET, Layout, LogPoint};
-use super::volume::{Buffer, Device};
+use super::volume::{Buffer, Device, FileStatus};
 use crate::redo::{PAGE_BYTES, Replay};
 
 /// The fields of a [`BlockHeader`], and their checksum.
@@ -63,6 +63,8 @@ pub(crate) struct LogRing {
     ring_bytes: u64,
     /// The offset of the next block, and the position after the last durable record.
     pub(crate) tail: LogPoint,
+    /// The unwrapped offset of the last block that this process has written.
+    last_block_offset: Option<u64>,
     buffer: Buffer,
     /// During a replay, the unwrapped offsets of the bytes in `buffer`.
     buffered_offsets: std::ops::Range<u64>,
@@ -71,7 +73,27 @@ pub(crate) struct LogRing {
 impl LogRing {
     pub(crate) fn new(device: Arc<dyn Device>, layout: &Layout, tail: LogPoint) -> Self {
         let (hash, ring_bytes) = (layout.create_hash(), layout.log_bytes);
-        Self { device, hash, ring_bytes, tail, buffer: Buffer::default(), buffered_offsets: 0..0 }
+        let (buffer, buffered_offsets) = (Buffer::default(), 0..0);
+        Self { device, hash, ring_bytes, tail, last_block_offset: None, buffer, buffered_offsets }
+    }
+
+    pub(crate) fn get_file_status(&self) -> io::Result<FileStatus> {
+        self.device.get_status()
+    }
+
+    pub(crate) fn get_last_block_offset(&self) -> Option<u64> {
+        self.last_block_offset
+    }
+
+    /// Returns whether the file lacks the header of the block at `offset`, which no later block has replaced.
+    pub(crate) fn has_lost_block(&mut self, offset: u64) -> io::Result<bool> {
+        if self.tail.offset - offset > self.ring_bytes {
+            return Ok(false);
+        }
+        let page = self.buffer.get_bytes(PAGE_BYTES)?;
+        let length = self.device.read(LOG_FILE_OFFSET + offset % self.ring_bytes, page)?;
+        let header = BlockHeader::decode(&self.hash, page).filter(|_| length == PAGE_BYTES);
+        Ok(header.is_none_or(|header| header.start.offset != offset))
     }
 
     /// Appends `records` durably, and returns the number of bytes that it wrote. A replay would start at
@@ -101,6 +123,7 @@ impl LogRing {
             self.device.write_durably(file_offset, part)?;
         }
         self.tail = LogPoint { offset: end_offset, position: position + records_length as u64 };
+        self.last_block_offset = Some(offset);
         Ok(write_length)
     }
 

@@ -9,6 +9,7 @@ mod image;
 mod image_v2;
 mod log_ring;
 mod metrics;
+mod overwrite_detector;
 mod page_store;
 mod root;
 mod startup;

@@ -23,12 +23,21 @@ pub(crate) trait Volume {
 /// The device and the inode of a file.
 pub(crate) type FileIdentity = (u64, u64);
 
+/// What a write to a file changes in its inode.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileStatus {
+    pub(crate) length: u64,
+    /// The seconds and nanoseconds of `st_ctime`, which `cp --preserve` cannot set.
+    pub(crate) changed_at: (i64, i64),
+}
+
 /// An open file. Every buffer, offset and length is aligned to [`PAGE_BYTES`].
 ///
 /// A power loss can undo any bytes of the writes that no [`Device::sync`] has followed.
 pub(crate) trait Device: Send + Sync {
     fn get_identity(&self) -> io::Result<FileIdentity>;
     fn get_length(&self) -> io::Result<u64>;
+    fn get_status(&self) -> io::Result<FileStatus>;
     /// Fills `buffer` up to the end of the file, and returns the number of bytes.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;

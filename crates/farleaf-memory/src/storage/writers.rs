@@ -13,6 +13,7 @@ use super::checkpointer::{Checkpointer, Pacer};
 use super::image::Image;
 use super::log_ring::LogRing;
 use super::metrics::StorageMetrics;
+use super::overwrite_detector::OverwriteDetector;
 use super::root::LogPoint;
 use crate::memory::Memory;
 use crate::redo::{Backpressure, CHECKPOINT_START_SHARE, RedoLog};
@@ -108,7 +109,10 @@ impl Writers {
         shared.metrics.log_limit_bytes.set(shared.usable_bytes);
         shared.update_state(|_| {});
         let mut writers = Self { shared, threads: Vec::new() };
-        writers.start_thread("log-writer", move |shared| shared.write_log(ring, &check_path))?;
+        let detector = OverwriteDetector::new(&ring)?;
+        writers.start_thread("log-writer", move |shared| {
+            shared.write_log(ring, detector, &check_path)
+        })?;
         writers.start_thread("checkpointer", move |shared| {
             shared.write_checkpoints(checkpointer, &io_threads)
         })?;
@@ -207,7 +211,12 @@ impl Shared {
     ///
     /// A start takes an invalid last block for a torn write. So an empty block *seals* the log when it becomes
     /// idle and at a stop, after which damage to any block with records is detected.
-    fn write_log(&self, mut ring: LogRing, check_path: PathCheck<'_>) -> io::Result<()> {
+    fn write_log(
+        &self,
+        mut ring: LogRing,
+        mut detector: OverwriteDetector,
+        check_path: PathCheck<'_>,
+    ) -> io::Result<()> {
         let (mut records, mut is_sealed) = (Vec::new(), false);
         // Many small blocks could fill the reserve, so it takes only those that the checkpoint needs.
         let may_write = |state: &State| {
@@ -225,16 +234,20 @@ impl Shared {
                 }
             }
             let mut delay = Duration::ZERO;
+            detector.check_modification(&mut ring)?;
             if is_sealed && records.is_empty() {
                 check_path()?;
             } else {
-                delay = self.write_block(&mut ring, &records, check_path)?;
+                delay = self.write_block(&mut ring, &records, &mut detector, check_path)?;
                 is_sealed = records.is_empty();
             }
             idle_from = Instant::now();
             std::thread::sleep(delay);
         }
-        if is_sealed { Ok(()) } else { self.write_block(&mut ring, &[], check_path).map(drop) }
+        if !is_sealed {
+            self.write_block(&mut ring, &[], &mut detector, check_path)?;
+        }
+        Ok(())
     }
 
     /// Returns the time to wait before the next block.
@@ -242,6 +255,7 @@ impl Shared {
         &self,
         ring: &mut LogRing,
         records: &[u8],
+        detector: &mut OverwriteDetector,
         check_path: PathCheck<'_>,
     ) -> io::Result<Duration> {
         let (head_offset, started_at) = (self.lock_state().head_offset, Instant::now());
@@ -249,6 +263,7 @@ impl Shared {
         let sync_time = started_at.elapsed();
         // A write to a removed file succeeds.
         check_path()?;
+        detector.check_length(ring)?;
         let (records_length, mut delay) = (records.len() as u64, Duration::ZERO);
         self.update_state(|state| {
             state.tail = ring.tail;
@@ -257,6 +272,7 @@ impl Shared {
         });
         self.metrics.sync_seconds.observe(sync_time.as_secs_f64());
         self.metrics.log_written_bytes.inc_by(byte_count);
+        detector.check_witness(ring)?;
         Ok(delay)
     }
 

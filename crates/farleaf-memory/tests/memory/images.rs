@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, UNIX_EPOCH};
 
 use farleaf_fabric::control::{Answer, Call, Refusal};
 use farleaf_fabric::{Address, Epoch, LeaseId, Region, StartId};
@@ -286,15 +287,42 @@ fn a_server_whose_image_has_left_its_directory_confirms_no_further_write() {
 
 /// journal/bug-removed-image-confirms-writes.md
 #[test]
-#[should_panic(expected = "known issue: a copy over the image goes unnoticed")]
 fn a_server_whose_image_is_overwritten_in_place_confirms_no_further_write() {
-    let directory = Directory::create_image();
-    let server = directory.start_server();
-    let mut client = connect(server.get_memory()).with_lease(3);
-    let log = server.get_memory().get_log().unwrap();
-    fs::write(&directory.image_path, IMAGE_2).unwrap();
-    client.write_bytes(locate_data(0), b"the last records");
-    let is_confirmed = || log.get_durable_position() == log.get_end_position();
-    wait_until(|| server.check_storage().is_err() || is_confirmed());
-    assert!(!is_confirmed(), "known issue: a copy over the image goes unnoticed");
+    // The second argument is an earlier copy of the running image.
+    let faults: [fn(&Path, &[u8]) -> io::Result<()>; 3] = [
+        |path, _| fs::write(path, IMAGE_2),
+        |path, copy| fs::write(path, copy),
+        |path, copy| {
+            let mut file = File::options().write(true).open(path)?;
+            copy.chunks(1 << 20).try_for_each(|chunk| file.write_all(chunk))
+        },
+    ];
+    for inject_fault in faults {
+        let directory = Directory::create_image();
+        let server = directory.start_server();
+        let mut client = connect(server.get_memory()).with_lease(3);
+        let log = server.get_memory().get_log().unwrap();
+        let copy = fs::read(&directory.image_path).unwrap();
+        // Neither reading the image nor changing its attributes is a fault.
+        File::open(&directory.image_path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        for _ in 0..3 {
+            client.write_bytes(locate_data(0), b"not in the copy.");
+            wait_until(|| log.get_durable_position() == log.get_end_position());
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        server.check_storage().unwrap();
+
+        inject_fault(&directory.image_path, &copy).unwrap();
+
+        std::thread::sleep(Duration::from_millis(10));
+        let earlier_position = log.get_end_position();
+        client.write_bytes(locate_data(0), b"the last records");
+        let mut result = Ok(());
+        wait_until(|| {
+            result = server.check_storage();
+            result.is_err() || log.get_durable_position() > earlier_position
+        });
+        assert!(result.unwrap_err().to_string().contains("image: the file has been"));
+        assert!(log.get_durable_position() <= earlier_position);
+    }
 }

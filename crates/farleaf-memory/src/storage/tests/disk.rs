@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use fastrand::Rng;
 
 use crate::redo::PAGE_BYTES;
-use crate::storage::volume::{Device, FileIdentity, Volume};
+use crate::storage::volume::{Device, FileIdentity, FileStatus, Volume};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -239,6 +239,10 @@ impl Device for OpenFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.disk.lock_state().files[self.index].visible.length as u64)
+    }
+
+    fn get_status(&self) -> io::Result<FileStatus> {
+        Ok(FileStatus { length: self.get_length()?, changed_at: (0, 0) })
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
