@@ -8,6 +8,23 @@
 
 **Fix.** The clock of every worker is `CLOCK_BOOTTIME`. `serve` keeps `Instant` for its connections, because the library takes that type. So when the two clocks move apart, it cancels all commands and closes all connections. That also discards the commands that a client retransmits after the resume. The cost is one more read of a clock per poll.
 
-**What stays open.** A hypervisor can stop every clock of its guest. The guest then sees only that its lease has ended, as in any failover, and failing all writes at each failover would be worse.
+## When every clock stands still
 
-**Test.** `test_no_write_from_before_a_suspend_runs_after_it`.
+A hypervisor can stop `CLOCK_BOOTTIME` too. The guest then saw only that its lease had ended, as in any failover, and repeated the write.
+
+**Fix.** The last message of the handshake carries the clock of the memory server. If that has advanced more than the worker's own since an earlier handshake, the worker adds the difference to its clock before it sends a frame on the new connection. Its requests then time out, and `serve` handles the stop like a suspend. The difference is a lower bound: it excludes both round trips and 0.1% for drift. To keep that allowance small, a worker repeats the handshake with one of its servers every 10 s. The field was unused, so releases up to 0.6.0 ignore it and send none.
+
+| Option, none of them built | Why not |
+| --- | --- |
+| Fail all writes when a lease ends | Every failover would fail them. |
+| The age of the ended lease in the lease table | Another worker removes that row during the stop. |
+| Handshakes without the periodic one | After a day, drift would hide a stop of 86 s. |
+| The server's clock in every reply | It needs a new wire version, and its reply still follows the frame that ran late. |
+
+**What failed.** The first test passed without the fix, since rustix calls the vDSO and so bypasses a preloaded `clock_gettime`. The worker now calls libc.
+
+**Cost.** One short connection per worker every 10 s. In a stop of 8.0 s, the worker measured 7.98 s, and no server was evicted.
+
+**Limits.** A stop that is shorter than the lease timeout, 1 s by default, ends no lease and is not counted, so a write can be that much later. A stop is missed if all memory servers restart during it, or run a release up to 0.6.0.
+
+**Tests.** `test_no_write_from_before_a_suspend_runs_after_it`, for both kinds of stop, and those of `server_clocks.rs`.

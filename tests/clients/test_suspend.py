@@ -1,4 +1,4 @@
-"""`farleaf serve` across a suspend of its machine: a pause, without its monotonic clock."""
+"""`farleaf serve` across a suspend of its machine: a pause, without its monotonic clock or without all clocks."""
 
 import socket
 import struct
@@ -7,11 +7,15 @@ import time
 from pathlib import Path
 
 import psutil
+import pytest
 
 from cluster import TIMEOUT_SECONDS, start_cluster, start_resp_server
 
 
-def test_no_write_from_before_a_suspend_runs_after_it(tmp_path: Path) -> None:
+@pytest.mark.parametrize("variables", [{}, {"STOPS_BOOT_TIME": "1"}], ids=["host", "hypervisor"])
+def test_no_write_from_before_a_suspend_runs_after_it(
+    tmp_path: Path, variables: dict[str, str]
+) -> None:
     library_path, offset_path = tmp_path / "clock.so", tmp_path / "offset"
     source_path = Path(__file__).with_name("suspended_clock.c")
     flags = ["-Wall", "-Wextra", "-Werror", "-shared", "-fPIC"]
@@ -25,6 +29,7 @@ def test_no_write_from_before_a_suspend_runs_after_it(tmp_path: Path) -> None:
             port=0,
             LD_PRELOAD=str(library_path),
             SUSPENDED_NS_PATH=str(offset_path),
+            **variables,
         ) as port,
         socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS) as connection,
     ):

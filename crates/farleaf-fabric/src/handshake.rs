@@ -4,7 +4,7 @@
 //!
 //! 1. The server sends its nonce, whether it has a token, and whether it uses TLS.
 //! 2. The client sends its nonce, and an HMAC-SHA256 of both nonces under the token.
-//! 3. The server sends its verdict and, if the client's proof holds, a proof of its own.
+//! 3. The server sends its verdict and, if the client's proof holds, a proof of its own and a [`ClockReading`].
 //!
 //! The token is never sent. Frames follow the third message. With TLS, a session starts after the first
 //! message, and both proofs also cover its channel binding. So the token authenticates that session, and a
@@ -15,6 +15,7 @@ use std::sync::Arc;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
+use crate::Timestamp;
 use crate::wire::WIRE_VERSION;
 
 /// Size of every handshake message.
@@ -130,6 +131,30 @@ impl Fields {
         fields.nonce.copy_from_slice(&message[16..32]);
         fields.proof.copy_from_slice(&message[32..]);
         Ok(fields)
+    }
+}
+
+/// The time of a memory server. It takes the place of the nonce in the third message, which releases up to 0.6.0
+/// leave zero and ignore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockReading {
+    /// Identifies the origin of `time`. It is not 0.
+    pub clock_id: u64,
+    /// The time on a monotonic clock.
+    pub time: Timestamp,
+}
+
+impl ClockReading {
+    /// Adds the reading to the third `message` of a successful handshake.
+    pub fn encode(self, message: &mut Message) {
+        let words = [self.clock_id, self.time.0].map(u64::to_le_bytes);
+        message[16..32].copy_from_slice(words.as_flattened());
+    }
+
+    /// Returns the reading in the third `message`, if it has one.
+    pub fn decode(message: &Message) -> Option<Self> {
+        let [clock_id, time] = [2, 3].map(|index| u64::from_le_bytes(message.as_chunks().0[index]));
+        (clock_id != 0).then_some(Self { clock_id, time: Timestamp(time) })
     }
 }
 

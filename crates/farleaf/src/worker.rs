@@ -174,6 +174,7 @@ impl Worker {
 
     /// Returns for how long the machine has been suspended, from the start of this worker until its latest poll. Timeouts
     /// count that time, and [`Instant`] does not. So after an increase, pass no earlier instant to [`Worker::submit_backdated`].
+    /// A stop of all clocks of a virtual machine counts from the next connection to a memory server on.
     #[inline]
     pub fn get_suspended_duration(&self) -> Duration {
         self.driver.get_suspended_duration()

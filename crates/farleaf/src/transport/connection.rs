@@ -9,7 +9,9 @@ use mio::event::Event;
 
 use super::connector::{Connector, convert_error};
 use super::framing::Framing;
+use super::poller::Poller;
 use super::resolver::Resolution;
+use super::server_clocks::ClockSample;
 use super::stream::Stream;
 
 pub(super) struct Connection {
@@ -31,6 +33,14 @@ impl Connection {
         self.link.is_finished()
     }
 
+    pub(super) fn get_link(&self) -> &Rc<Link> {
+        &self.link
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(..))
+    }
+
     pub(super) fn get_in_flight_count(&self) -> usize {
         self.link.get_in_flight_count()
     }
@@ -48,12 +58,13 @@ impl Connection {
         }
     }
 
-    pub(super) fn handle_event(&mut self, event: &Event, registry: &Registry) {
+    /// Returns the clock of the server if `event` has completed the handshake.
+    pub(super) fn handle_event(&mut self, event: &Event, poller: &Poller) -> Option<ClockSample> {
         match &mut self.state {
             State::Connecting(connector) => {
-                if let Some(stream) = connector.advance_handshakes(registry) {
-                    self.state = State::Open(stream, Framing::default());
-                }
+                let (stream, sample) = connector.advance_handshakes(poller)?;
+                self.state = State::Open(stream, Framing::default());
+                sample
             }
             State::Open(stream, framing) => {
                 let is_closing = event.is_read_closed() || event.is_error();
@@ -63,6 +74,7 @@ impl Connection {
                 {
                     self.link.fail(convert_error(error));
                 }
+                None
             }
         }
     }

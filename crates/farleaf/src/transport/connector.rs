@@ -10,14 +10,18 @@ use std::os::unix::net::UnixDatagram;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::handshake::{ClientHandshake, MESSAGE_BYTES, Message, Token, is_tls_announced};
-use farleaf_fabric::{Fabric, LinkError, Sleep};
+use farleaf_fabric::handshake::{
+    ClientHandshake, ClockReading, MESSAGE_BYTES, Message, Token, is_tls_announced,
+};
+use farleaf_fabric::{Fabric, LinkError, Sleep, Timestamp};
 use farleaf_tls::TlsCodec;
 use mio::net::TcpStream;
 use mio::{Interest, Registry};
 use rustix::io::Errno;
 
+use super::poller::Poller;
 use super::resolver::{Resolution, has_expired};
+use super::server_clocks::ClockSample;
 use super::stream::{Receipt, Stream};
 
 /// The time between the starts of two attempts. Several fit into the probe of a suspected member.
@@ -35,12 +39,14 @@ pub(super) struct Connector {
     /// Delays the next attempt.
     attempt_timer: Option<Sleep>,
     error: LinkError,
+    started_at: Timestamp,
 }
 
 impl Connector {
     pub(super) fn new(resolution: Resolution, poll_token: mio::Token) -> Self {
         Self {
             fabric: resolution.fabric.clone(),
+            started_at: resolution.fabric.get_time(),
             poll_token,
             resolution: Some(resolution),
             untried_addresses: VecDeque::new(),
@@ -76,19 +82,32 @@ impl Connector {
         if self.handshakes.is_empty() { Err(self.error.clone()) } else { Ok(()) }
     }
 
-    /// Handles the bytes that have arrived, and returns the first stream to complete its handshake.
-    pub(super) fn advance_handshakes(&mut self, registry: &Registry) -> Option<Stream> {
+    /// Handles the bytes that have arrived, and returns the first stream to complete its handshake, with
+    /// the clock of its server.
+    pub(super) fn advance_handshakes(
+        &mut self,
+        poller: &Poller,
+    ) -> Option<(Stream, Option<ClockSample>)> {
         for mut handshake in std::mem::take(&mut self.handshakes) {
             match handshake.advance() {
                 Ok(false) => self.handshakes.push(handshake),
                 // The end of the stream may have come with this event. Registering repeats it.
                 Ok(true) => {
-                    match registry.reregister(
+                    match poller.get_registry().reregister(
                         &mut handshake.stream.socket,
                         self.poll_token,
                         INTEREST,
                     ) {
-                        Ok(()) => return Some(handshake.stream),
+                        Ok(()) => {
+                            let (requested_at, received_at) =
+                                (self.started_at, poller.read_clock());
+                            let sample = handshake.clock_reading.map(|reading| ClockSample {
+                                reading,
+                                requested_at,
+                                received_at,
+                            });
+                            return Some((handshake.stream, sample));
+                        }
                         Err(error) => self.record_failure(convert_error(error)),
                     }
                 }
@@ -137,6 +156,7 @@ struct Handshake {
     input: Vec<u8>,
     /// The first message of a server with TLS, until that session is established.
     greeting: Option<Message>,
+    clock_reading: Option<ClockReading>,
 }
 
 impl Handshake {
@@ -153,7 +173,7 @@ impl Handshake {
         getrandom::fill(&mut nonce)?;
         let protocol = ClientHandshake::new(token.cloned(), nonce);
         let (stream, input) = (Stream { socket, tls: None }, Vec::with_capacity(MESSAGE_BYTES));
-        Ok(Self { stream, protocol, input, greeting: None })
+        Ok(Self { stream, protocol, input, greeting: None, clock_reading: None })
     }
 
     /// Handles the bytes that have arrived, and returns whether the handshake is complete.
@@ -162,7 +182,10 @@ impl Handshake {
             let Some(message) = self.take_message().map_err(convert_error)? else { continue };
             match self.protocol.handle_message(&message) {
                 Ok(Some(answer)) => self.send_bytes(&answer).map_err(convert_error)?,
-                Ok(None) => return Ok(true),
+                Ok(None) => {
+                    self.clock_reading = ClockReading::decode(&message);
+                    return Ok(true);
+                }
                 Err(error) => return Err(LinkError::Incompatible(error.to_string())),
             }
         }

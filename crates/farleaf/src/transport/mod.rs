@@ -8,6 +8,7 @@ mod connector;
 mod framing;
 mod poller;
 pub(crate) mod resolver;
+mod server_clocks;
 mod signal;
 mod stream;
 mod work_clock;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 
 pub use farleaf_fabric::Fabric;
 use farleaf_fabric::handshake::Token;
-use farleaf_fabric::{SpinPolicy, Timestamp};
+use farleaf_fabric::{Link, SpinPolicy, Timestamp};
 use mio::Registry;
 use mio::event::Event;
 use slab::Slab;
@@ -30,6 +31,7 @@ use slab::Slab;
 use self::connection::Connection;
 use self::poller::Poller;
 use self::resolver::Resolver;
+use self::server_clocks::{PROBE_INTERVAL, ServerClocks};
 pub use self::signal::WorkerWaker;
 use self::work_clock::WorkClock;
 
@@ -60,6 +62,10 @@ pub struct Driver {
     pub(crate) is_latency_sensitive: bool,
     received_at: Timestamp,
     work_clock: Rc<WorkClock>,
+    server_clocks: ServerClocks,
+    /// A link that exists only for the clock in its handshake.
+    clock_probe: Option<Rc<Link>>,
+    probed_at: Timestamp,
 }
 
 impl Driver {
@@ -87,6 +93,9 @@ impl Driver {
             is_latency_sensitive: true,
             received_at: Timestamp(0),
             work_clock,
+            server_clocks: ServerClocks::default(),
+            clock_probe: None,
+            probed_at: Timestamp(0),
         })
     }
 
@@ -122,6 +131,9 @@ impl Driver {
     ) -> io::Result<()> {
         let now = self.update_time();
         self.work_clock.start_turn(now);
+        if now - self.probed_at >= PROBE_INTERVAL {
+            self.start_clock_probe(now);
+        }
         let is_late = now - self.received_at > MAX_TURN_INTERVAL;
         if is_late || self.run_and_send(&mut poll_tasks) {
             self.poller.collect_events()?;
@@ -134,6 +146,15 @@ impl Driver {
         self.work_clock.end_turn(self.fabric.get_time());
         self.poller.measure_suspends(self.fabric.get_time());
         Ok(())
+    }
+
+    /// Connects to the server that follows the last one among those with an open connection.
+    #[cold]
+    fn start_clock_probe(&mut self, now: Timestamp) {
+        let open = self.connections.iter().filter(|(_, connection)| connection.is_open());
+        let address =
+            self.server_clocks.choose_next(open.map(|(_, it)| it.get_link().get_address()));
+        (self.clock_probe, self.probed_at) = (address.map(|it| self.fabric.connect(it)), now);
     }
 
     /// Sets the time of the fabric to the present.
@@ -236,8 +257,16 @@ impl Driver {
         self.received_at = self.update_time();
         for event in &self.poller.events {
             let index = event.token().0.checked_sub(FIRST_RESERVED_TOKEN.0);
-            if let Some(connection) = index.and_then(|index| self.connections.get_mut(index)) {
-                connection.handle_event(event, self.poller.get_registry());
+            if let Some(connection) = index.and_then(|index| self.connections.get_mut(index))
+                && let Some(sample) = connection.handle_event(event, &self.poller)
+            {
+                let link = connection.get_link();
+                if self.clock_probe.take_if(|probe| Rc::ptr_eq(probe, link)).is_some() {
+                    self.server_clocks.add_probe_sample(link.get_address(), sample);
+                } else {
+                    let lost_time = self.server_clocks.add_link_sample(link.get_address(), sample);
+                    self.poller.lost_time.update(|total| total + lost_time);
+                }
             }
         }
         // The process may have been paused meanwhile. No deadline may be checked with a time before a reply.

@@ -5,8 +5,9 @@
 //! seldom touches it.
 //!
 //! The clock is `CLOCK_BOOTTIME`. [`Instant`] stands still during a suspend of the machine, after which a request
-//! would run although its caller has given up.
+//! would run although its caller has given up. The driver adds the time for which even that clock has stood still.
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
@@ -16,8 +17,8 @@ use farleaf_fabric::{SpinPolicy, Timestamp};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use rustix::time::{
-    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
-    timerfd_create, timerfd_settime,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
 };
 
 use super::signal::Signal;
@@ -33,6 +34,8 @@ pub(super) struct Poller {
     origin: Instant,
     /// The result of [`read_boot_time`] at `origin`.
     boot_origin: Duration,
+    /// The part of the clock that [`read_boot_time`] lacks.
+    pub(super) lost_time: Cell<Duration>,
     /// The part of the clock that [`Instant`] lacks.
     pub(super) suspended_duration: Duration,
     timer: OwnedFd,
@@ -40,8 +43,14 @@ pub(super) struct Poller {
 }
 
 #[inline]
+#[expect(unsafe_code, reason = "rustix bypasses libc, so no preloaded clock could test a stop")]
 fn read_boot_time() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("the boot time is not negative")
+    // SAFETY: `timespec` consists of integers.
+    let mut time: libc::timespec = unsafe { std::mem::zeroed() };
+    // SAFETY: the call writes only to `time`.
+    let result = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &raw mut time) };
+    assert_eq!(result, 0, "the kernel has CLOCK_BOOTTIME");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 impl Poller {
@@ -60,6 +69,7 @@ impl Poller {
             signal,
             origin,
             boot_origin,
+            lost_time: Cell::default(),
             suspended_duration,
             timer,
             timer_deadline: Timestamp(0),
@@ -71,7 +81,7 @@ impl Poller {
     }
 
     pub(super) fn read_clock(&self) -> Timestamp {
-        Timestamp(0) + (read_boot_time() - self.boot_origin)
+        Timestamp(0) + (read_boot_time() - self.boot_origin + self.lost_time.get())
     }
 
     /// Updates `suspended_duration` from an earlier `time` of the clock. A delay since then only lowers the estimate.

@@ -1,0 +1,124 @@
+//! Measures the time for which every clock of this machine has stood still, as a hypervisor can make them.
+//!
+//! A stop that outlasts the lease timeout ends the leases, so no request continues without a new connection.
+//! Its handshake has the clock of the memory server, which has kept running (journal/bug-write-after-suspend.md).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farleaf_fabric::Timestamp;
+use farleaf_fabric::handshake::ClockReading;
+
+/// The driver reads the clock of one server at this interval, so that drift cannot hide a stop.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// NTP changes the rate of each of two clocks by at most half of this.
+const MAX_DRIFT: f64 = 1e-3;
+
+/// A reading of a server's clock, and the times of the local clock between which the server took it.
+#[derive(Clone, Copy)]
+pub(super) struct ClockSample {
+    pub(super) reading: ClockReading,
+    pub(super) requested_at: Timestamp,
+    pub(super) received_at: Timestamp,
+}
+
+impl ClockSample {
+    /// Returns a lower bound on the time that the local clock has lost since `earlier`.
+    fn measure_lost_time(&self, earlier: &Self) -> Duration {
+        if self.reading.clock_id != earlier.reading.clock_id {
+            return Duration::ZERO;
+        }
+        let elapsed = (self.reading.time - earlier.reading.time).mul_f64(1.0 - MAX_DRIFT);
+        elapsed.saturating_sub(self.received_at - earlier.requested_at)
+    }
+}
+
+struct Reference {
+    sample: ClockSample,
+    /// Whether the last probe has found a stop since `sample`.
+    has_stop: bool,
+}
+
+#[derive(Default)]
+pub(super) struct ServerClocks {
+    /// The latest sample of each server, by its address.
+    references: BTreeMap<String, Reference>,
+    probed_address: String,
+}
+
+impl ServerClocks {
+    /// Returns which of `addresses` to probe. They take turns.
+    pub(super) fn choose_next<'a>(
+        &mut self,
+        addresses: impl Iterator<Item = &'a str>,
+    ) -> Option<&'a str> {
+        let with_clocks = addresses.filter(|&address| self.references.contains_key(address));
+        let address =
+            with_clocks.min_by_key(|&address| (*address <= *self.probed_address, address))?;
+        self.probed_address = address.to_owned();
+        Some(address)
+    }
+
+    /// Adds the sample of a new link. Returns the time that the caller must add to the local clock.
+    pub(super) fn add_link_sample(&mut self, address: &str, mut sample: ClockSample) -> Duration {
+        let lost_time = self.measure_lost_time(address, &sample);
+        sample.requested_at = sample.requested_at + lost_time;
+        self.references.insert(address.to_owned(), Reference { sample, has_stop: false });
+        lost_time
+    }
+
+    /// Adds the sample of a probe. A stop that the links have survived needs no correction. But the probe
+    /// may have preceded their replacements, so only the next one forgets it.
+    pub(super) fn add_probe_sample(&mut self, address: &str, sample: ClockSample) {
+        let has_stop = !self.measure_lost_time(address, &sample).is_zero();
+        match self.references.get_mut(address) {
+            Some(reference) if has_stop && !reference.has_stop => reference.has_stop = true,
+            _ => drop(
+                self.references.insert(address.to_owned(), Reference { sample, has_stop: false }),
+            ),
+        }
+    }
+
+    fn measure_lost_time(&self, address: &str, sample: &ClockSample) -> Duration {
+        self.references
+            .get(address)
+            .map_or(Duration::ZERO, |it| sample.measure_lost_time(&it.sample))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a sample whose round trip has taken 10 ms from `local_ms` on.
+    fn create_sample(clock_id: u64, server_ms: u64, local_ms: u64) -> ClockSample {
+        let [time, requested_at, received_at] =
+            [server_ms, local_ms, local_ms + 10].map(|it| Timestamp(0) + Duration::from_millis(it));
+        ClockSample { reading: ClockReading { clock_id, time }, requested_at, received_at }
+    }
+
+    #[test]
+    fn a_link_measures_a_stop_once_and_takes_nothing_else_for_one() {
+        let mut clocks = ServerClocks::default();
+        let mut add_sample = |address, sample| clocks.add_link_sample(address, sample).as_millis();
+        assert_eq!(add_sample("a", create_sample(1, 500_000, 0)), 0);
+        assert_eq!(add_sample("b", create_sample(2, 700_000, 0)), 0);
+        assert_eq!(add_sample("a", create_sample(1, 600_090, 100_000)), 0, "drift");
+        assert_eq!(add_sample("a", create_sample(3, 900_000, 101_000)), 0, "another process");
+        assert_eq!(add_sample("a", create_sample(3, 900_100, 109_000)), 0, "a stop of the server");
+        assert_eq!(add_sample("a", create_sample(3, 906_100, 110_000)), 4984);
+        assert_eq!(add_sample("a", create_sample(3, 906_100, 114_984)), 0, "the same stop");
+        assert_eq!(add_sample("b", create_sample(2, 815_000, 114_984)), 0, "the same stop");
+    }
+
+    #[test]
+    fn a_stop_is_forgotten_at_the_second_probe() {
+        for (probe_count, is_measured) in [(1, true), (2, false)] {
+            let mut clocks = ServerClocks::default();
+            clocks.add_link_sample("a", create_sample(1, 0, 0));
+            (0..probe_count).for_each(|_| clocks.add_probe_sample("a", create_sample(1, 900, 100)));
+            let lost_time = clocks.add_link_sample("a", create_sample(1, 1000, 200));
+            assert_eq!(!lost_time.is_zero(), is_measured);
+        }
+    }
+}
