@@ -27,7 +27,7 @@ A `cp` over the image keeps its inode, so the server noticed nothing until its n
 | Read a block back before every confirmation | It doubles the disk operations of the log, and adds a read to the latency of every write. |
 | `inotify` | It does not say who wrote, reports a close only after the copy, and a user has 128 instances. |
 
-**Cost.** Two `fstat` calls per sync, and at most 100 reads of 4 KiB per second. An idle server reads nothing.
+**Cost.** Two `fstat` calls per sync, and at most 100 reads of 4 KiB per second. An idle server reads nothing. In three alternating runs at 100,000 operations per second on a shared disk, the median insert took 1.15 to 1.44 ms against 1.15 to 1.26 before, and the p99 3.9 to 4.7 ms against 4.5.
 
 **Limits.** A copy that does not truncate, such as `dd conv=notrunc`, is noticed when it reaches the end of the log. A busy server confirms writes for up to two reads longer. A change of single pages elsewhere is found by their checksums at the next start, like other damage of the disk.
 

@@ -1,4 +1,4 @@
-"""`farleaf serve` across a suspend of its machine: a pause, without its monotonic clock or without all clocks."""
+"""`farleaf serve` across a pause of its machine, without its monotonic clock or all clocks."""
 
 import socket
 import struct

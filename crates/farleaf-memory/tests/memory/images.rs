@@ -289,7 +289,8 @@ fn a_server_whose_image_has_left_its_directory_confirms_no_further_write() {
 #[test]
 fn a_server_whose_image_is_overwritten_in_place_confirms_no_further_write() {
     // The second argument is an earlier copy of the running image.
-    let faults: [fn(&Path, &[u8]) -> io::Result<()>; 3] = [
+    type Fault = fn(&Path, &[u8]) -> io::Result<()>;
+    let faults: [Fault; 3] = [
         |path, _| fs::write(path, IMAGE_2),
         |path, copy| fs::write(path, copy),
         |path, copy| {
