@@ -9,6 +9,8 @@ use crate::time::Timestamp;
 
 /// A frame is late if it queues for this long. A commit takes several frames in turn.
 const TARGET_DELAY: Duration = Duration::from_millis(60);
+/// A link counts as saturated above this queueing delay. The windows then keep that delay near twice as much.
+pub const MIN_SATURATED_DELAY: Duration = Duration::from_millis(30);
 /// Above a base delay, a frame is late after this time and this fraction of the base. That delay may be a queue of
 /// other workers after all. They would then take whatever this worker adds to it for their base, and so on.
 const MIN_BASE_MARGIN: Duration = Duration::from_millis(5);

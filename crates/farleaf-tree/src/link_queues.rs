@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 
+use farleaf_fabric::{Link, MIN_SATURATED_DELAY};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -92,18 +93,19 @@ impl Context {
         }
     }
 
-    /// Returns whether a read has waited for its link until it is overdue.
+    /// Returns whether a read waits for a saturated link.
     #[inline]
-    pub(crate) fn has_overdue_read(&self) -> bool {
-        let is_overdue = |queue: &RefCell<RequestQueues>| {
-            let started_at = queue
-                .borrow()
-                .get_oldest_read()
-                .and_then(|id| self.worker.pending.get_start_time(id));
-            started_at.is_some_and(|time| self.session.is_overdue(time))
+    pub(crate) fn has_read_backlog(&self) -> bool {
+        let has_backlog = |(queue, link): (&RefCell<RequestQueues>, &Link)| {
+            queue.borrow().get_length(Lane::Read) > 0 && is_saturated(link)
         };
         self.link_queues.get_length(Lane::Read) > 0
-            && self.link_queues.queues.iter().any(is_overdue)
+            && self.link_queues.queues.iter().zip(self.session.list_links()).any(has_backlog)
+    }
+
+    /// Returns whether any link is saturated, by the reads of this worker or by those of others.
+    pub(crate) fn has_saturated_link(&self) -> bool {
+        self.session.list_links().any(is_saturated)
     }
 
     /// Passes groups of the deferred requests whose links have room to `start_requests`, oldest first.
@@ -129,4 +131,9 @@ impl Context {
         }
         queues.starting_member.set(None);
     }
+}
+
+#[inline]
+fn is_saturated(link: &Link) -> bool {
+    link.get_queueing_delay() > MIN_SATURATED_DELAY
 }

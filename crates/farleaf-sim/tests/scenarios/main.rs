@@ -32,6 +32,7 @@ mod large_value_tail;
 mod late_holders;
 mod late_writes;
 mod limits;
+mod link_overloads;
 mod link_queues;
 mod link_stalls;
 mod loads;

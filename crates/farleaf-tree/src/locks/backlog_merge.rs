@@ -6,12 +6,19 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 
 use super::sender_lag::SenderLag;
-use crate::key::{compare_keys, copy_bytes};
+use crate::key::{compare_keys, copy_bytes, interpolate};
 use crate::operation::{Operation, RemoteOrigin, Sender};
 use crate::request::Bytes;
+use crate::write_order::WriteOrder;
 
 /// A watermark passes one in this many senders, and at least one. They may have slow links or machines.
 pub(crate) const OUTLIER_DIVISOR: usize = 8;
+
+/// The samples of a merge cover [`MergeLimits::max_lag`].
+const SAMPLE_COUNT: usize = 4;
+/// The watermark *approaches* a key if it has covered this share of the way to it since the oldest sample. A key that is
+/// further away, such as the first one of another run, does not wait for a strict merge.
+const MIN_APPROACH_SHARE: f32 = 1.0 / 32.0;
 
 /// The writes of one sender.
 struct Stream {
@@ -43,8 +50,12 @@ pub(crate) struct BacklogMerge {
     pub(crate) updated_at: Option<Timestamp>,
     is_current: bool,
     /// The ticks of the write order at the last samples, and the time of the latest.
-    pub(crate) ticks: [u64; 4],
-    pub(crate) sampled_at: Option<Timestamp>,
+    pub(crate) ticks: [u64; SAMPLE_COUNT],
+    sampled_at: Option<Timestamp>,
+    /// The watermark of all senders at those samples.
+    sampled_watermarks: [Option<Bytes>; SAMPLE_COUNT],
+    /// Until then the merge is *strict*, because a link of its holder was saturated recently.
+    pub(crate) strict_until: Timestamp,
 }
 
 impl BacklogMerge {
@@ -113,10 +124,50 @@ impl BacklogMerge {
         true
     }
 
+    /// Samples the tick of `order` and the watermark, if a sample is due.
+    pub(crate) fn take_sample(&mut self, order: &WriteOrder, max_lag: Duration, now: Timestamp) {
+        if self.sampled_at.is_none_or(|time| now >= time + max_lag / SAMPLE_COUNT as u32) {
+            (self.ticks[0], self.sampled_at) = (order.advance_tick(), Some(now));
+            self.sampled_watermarks[0] = self.watermarks[1].clone();
+            self.ticks.rotate_left(1);
+            self.sampled_watermarks.rotate_left(1);
+        }
+    }
+
+    /// Returns whether the watermark of all senders approaches `key`, which is above it.
+    pub(crate) fn is_approaching(&self, key: &[u8]) -> bool {
+        let earlier = self.sampled_watermarks.iter().flatten().min();
+        earlier.zip(self.watermarks[1].as_ref()).is_some_and(|(earlier, watermark)| {
+            earlier < watermark && interpolate(watermark, earlier, key) >= MIN_APPROACH_SHARE
+        })
+    }
+
     /// Returns the highest key that a leaf may commit, if it has a limit. `is_recent` is whether it is within
     /// [`MergeLimits::max_lag`] of the tail.
     #[inline]
     pub(crate) fn get_watermark(&self, is_recent: bool) -> Option<&Bytes> {
         self.watermarks[usize::from(!is_recent)].as_ref()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watermark_approaches_only_near_keys_and_only_while_it_advances() {
+        let (mut merge, order) = (BacklogMerge::default(), WriteOrder::default());
+        let (max_lag, mut now) = (Duration::from_secs(2), Timestamp(0));
+        let create_key = |position: u32| copy_bytes(&position.to_be_bytes());
+        let mut advance_watermark = |merge: &mut BacklogMerge, position| {
+            now = now + max_lag / SAMPLE_COUNT as u32;
+            merge.watermarks[1] = Some(create_key(position));
+            merge.take_sample(&order, max_lag, now);
+        };
+        [1000, 2000, 3000, 4000].into_iter().for_each(|it| advance_watermark(&mut merge, it));
+        let results = [4001, 90_000, 100_000].map(|it| merge.is_approaching(&create_key(it)));
+        assert_eq!(results, [true, true, false]);
+        (1..SAMPLE_COUNT).for_each(|_| advance_watermark(&mut merge, 4000));
+        assert!(!merge.is_approaching(&create_key(4001)));
     }
 }

@@ -6,6 +6,10 @@
 //! that are ahead get no answers meanwhile, and those that are behind catch up, also behind the tail
 //! (journal/holder-backlog.md, journal/backlog-order.md).
 //!
+//! A write waits for a limited time, and not for senders that are far behind, since their own machines may be the cause.
+//! But while a link is saturated, all senders share that cause, and the leaves that a sender ahead leaves sparse cost the
+//! bytes that the others need. The merge is then *strict*: it has neither limit (journal/link-overloads.md).
+//!
 //! Senders without a backlog are up to one pace apart, since each sends at its own time. The writes above the last one
 //! of any sender then miss one commit. They are the youngest, so the longest latency stays (journal/holder-cost.md).
 //!
@@ -30,7 +34,8 @@ use crate::write_order::WriteOrder;
 
 /// A run without a forecast has a watermark from this many queued operations on, which fill about one leaf.
 const MIN_QUEUE_LENGTH: usize = 128;
-/// No write waits above a watermark for more than this share of the timeout, nor for a sender that is that late.
+/// Unless a merge is strict, no write waits above its watermark for more than this share of the timeout, nor for a sender
+/// that is that late.
 const MAX_WAIT_SHARE: f32 = 0.4;
 /// The queue takes this many writes of its own worker, plus as many as were recently below its watermark.
 const MIN_LOCAL_COUNT: usize = 256;
@@ -98,13 +103,16 @@ impl Watermark {
             return self.take_newest_operations(&locks.order, state, operations);
         };
         let max_wait = update_merge((responder, locks), range, merge);
-        let watermark = merge.get_watermark(now < position + max_wait);
+        let is_strict = now < merge.strict_until;
+        let watermark = merge.get_watermark(now < position + max_wait && !is_strict);
         let count = watermark.map_or(operations.len(), |watermark| {
             operations.partition_point(|it| it.get_key() <= &watermark[..])
         });
         // A redirected write may have waited at the predecessor already.
         let must_wait = |it: &mut Operation| {
-            it.is_write() && it.get_stamp() >= merge.ticks[2 * usize::from(it.is_redirected())]
+            it.is_write()
+                && (it.get_stamp() >= merge.ticks[2 * usize::from(it.is_redirected())]
+                    || (is_strict && merge.is_approaching(it.get_key())))
         };
         let mut later: Vec<_> = operations.extract_if(count.., must_wait).collect();
         if is_tail {
@@ -248,9 +256,11 @@ fn update_merge(
     if merge.update_watermarks(&range.lag.borrow(), limits, now) {
         // The senders will reach the tail, even if none has a write for it yet.
         locks.find_state(range.tail).inspect(|tail| locks.cache_lock(tail, Duration::ZERO));
-        if merge.sampled_at.is_none_or(|time| now >= time + max_lag / merge.ticks.len() as u32) {
-            (merge.ticks[0], merge.sampled_at) = (locks.order.advance_tick(), Some(now));
-            merge.ticks.rotate_left(1);
+        merge.take_sample(&locks.order, max_lag, now);
+        if responder.has_saturated_link()
+            && !responder.fabric.has_bug(SeededBug("skip-strict-merge"))
+        {
+            merge.strict_until = now + max_lag;
         }
     }
     max_lag
