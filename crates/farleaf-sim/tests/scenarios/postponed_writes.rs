@@ -73,13 +73,9 @@ fn a_write_below_the_keys_of_a_backlog_does_not_wait_for_the_end_of_the_load() {
 
 /// See journal/bug-high-key-in-backlog.md.
 #[test]
-#[should_panic(expected = "known issue: a backlog starves the highest key of its leaf")]
 fn a_write_above_the_keys_of_a_backlog_does_not_wait_for_the_end_of_the_load() {
     let latency = measure_put_beside_backlog(b"state");
-    assert!(
-        latency <= MAX_LATENCY,
-        "known issue: a backlog starves the highest key of its leaf: latency is {latency:?}"
-    );
+    assert!(latency <= MAX_LATENCY, "latency is {latency:?}");
 }
 
 #[test]
@@ -90,11 +86,7 @@ fn a_write_below_a_steady_run_does_not_wait_for_the_end_of_that_run() {
 
 /// See journal/bug-write-above-steady-run.md.
 #[test]
-#[should_panic(expected = "known issue: a steady run starves a write above it")]
 fn a_write_above_a_steady_run_does_not_wait_for_the_end_of_that_run() {
     let latency = measure_put_beside_run(8);
-    assert!(
-        latency <= MAX_LATENCY,
-        "known issue: a steady run starves a write above it: latency is {latency:?}"
-    );
+    assert!(latency <= MAX_LATENCY, "latency is {latency:?}");
 }

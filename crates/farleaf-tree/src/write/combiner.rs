@@ -22,6 +22,7 @@ use super::large_values::needs_transfer;
 use super::locking::LeafLocker;
 use super::pipeline::CommitPipeline;
 use super::queues::{LeafQueue, LeafQueues};
+use super::sorting::sort_operations;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::Delegator;
 use crate::locks::{Guard, HotRange, NodeLockState};
@@ -262,25 +263,37 @@ impl Combiner {
     ///
     /// Of a longer queue those are the lowest keys. In order of arrival they would be those of a few senders
     /// over a long range, whose leaves would be split off nearly empty and then filled by further commits.
+    /// Only [overdue](super::postponement) operations precede the lowest keys.
     #[inline]
     fn take_batch(&self, guard: &Guard) -> (Vec<Operation>, Turn) {
         let state = guard.get_state();
         self.queues.with_queue(state, |queue| {
-            let LeafQueue { operations, failed_attempt, watermark, .. } = queue;
+            let LeafQueue { operations, failed_attempt, watermark, postponement, .. } = queue;
             *failed_attempt = None;
             self.queues.sort_applicable(guard, operations);
             let layers = (&*self.committer.responder, &*self.structure.locks, &*self.queues);
             let mut later = watermark.take_later_operations(layers, guard, operations);
-            let reachable_count =
-                HotRange::count_reachable(state, operations, Operation::get_probe);
+            let (order, now) = (&self.structure.locks.order, self.fabric.get_time());
+            let overdue_count = postponement.move_overdue_first(operations, now);
+            let count_reachable =
+                |operations| HotRange::count_reachable(state, operations, Operation::get_probe);
+            let mut reachable_count = count_reachable(&operations[..overdue_count]);
+            if reachable_count == overdue_count {
+                reachable_count += count_reachable(&operations[overdue_count..]);
+            }
             let admitted_count = self.count_admitted(&operations[..reachable_count]);
+            postponement.record_commit(&operations[admitted_count..], order, now);
             let cycle = (admitted_count == operations.len()).then(|| self.cycle_count.get());
             let may_overlap = operations.len() >= MIN_OVERLAPPING_COUNT
                 && (cycle.is_none() || later.is_empty() || !watermark.is_active());
             if cycle.is_none() {
                 later.splice(..0, operations.drain(admitted_count..));
             }
-            let turn = Turn { taken_at: self.fabric.get_time(), cycle, may_overlap };
+            if overdue_count > 0 {
+                self.fabric.count_event("overdue_operations_committed");
+                sort_operations(operations);
+            }
+            let turn = Turn { taken_at: now, cycle, may_overlap };
             (std::mem::replace(operations, later), turn)
         })
     }

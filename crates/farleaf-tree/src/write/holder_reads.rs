@@ -34,8 +34,8 @@ impl Writer {
     /// As [`Writer::read_from_holder`], for the whole value of `key`. Dropping the receiver withdraws the request.
     pub(crate) fn request_value(self: &Rc<Self>, key: &[u8]) -> oneshot::Receiver<Option<Bytes>> {
         let (sender, receiver) = oneshot::channel();
-        let action = Action::ReadValue(key);
-        let operation = Operation::new(action, Origin::ValueReader(sender), 0);
+        let (action, stamp) = (Action::ReadValue(key), self.structure.locks.order.get_stamp());
+        let operation = Operation::new(action, Origin::ValueReader(sender), stamp);
         self.spawner.spawn(self.clone().route_to_nearer_worker(operation));
         receiver
     }
@@ -58,7 +58,8 @@ impl Writer {
     ) -> impl Future<Output = Vec<u8>> + use<> {
         let (sender, receiver) = oneshot::channel();
         let action = Action::Read { probe, is_barrier };
-        self.route_operation(Operation::new(action, Origin::Reader(sender), 0));
+        let stamp = self.structure.locks.order.get_stamp();
+        self.route_operation(Operation::new(action, Origin::Reader(sender), stamp));
         async {
             match receiver.await {
                 Ok(block) => block,

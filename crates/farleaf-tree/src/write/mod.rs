@@ -13,6 +13,7 @@
 //! | `router`, `rerouting` | The first route of an operation, and the later ones |
 //! | `serving`, `holder_reads` | The requests of other workers, and the reads that need a lock |
 //! | `queues`, `sorting`, `combiner` | The operations that wait for each leaf, their order, and the start of their commits |
+//! | `postponement` | How long the commits of a leaf may prefer lower keys to that of an operation |
 //! | `watermark` | How far a tail may advance while its senders have a backlog |
 //! | `locking`, `contention` | Locking a leaf or finding its holder, and predicting which it will be |
 //! | `lookahead` | Locking the leaves that ascending writes will reach next |
@@ -32,6 +33,7 @@ mod locking;
 mod lookahead;
 mod mutation;
 mod pipeline;
+mod postponement;
 mod queues;
 mod refusals;
 mod rerouting;

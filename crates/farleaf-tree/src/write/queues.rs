@@ -8,6 +8,7 @@ use farleaf_fabric::{Notify, Ticket};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
+use super::postponement::Postponement;
 use super::sorting::sort_operations;
 use super::watermark::Watermark;
 use crate::context::{Context, deref_to_context};
@@ -25,6 +26,7 @@ pub(super) struct LeafQueue {
     /// The left link of the leaf, while the queue waits for a shard.
     pub(super) link: Option<LeftLink>,
     pub(super) watermark: Watermark,
+    pub(super) postponement: Postponement,
 }
 
 pub(super) struct LeafQueues {
