@@ -27,6 +27,11 @@ impl Window {
         Self { child, start: 0, end: HEADER_BYTES as u16 }
     }
 
+    /// Returns the header of `child` and its slots up to `last_slot`.
+    pub(crate) fn for_header_and_slots(child: Child, last_slot: usize) -> Self {
+        Self { start: 0, ..Self::for_slots(child, 0..last_slot + 1) }
+    }
+
     /// Returns the whole node if `child` has no geometry, or has none of `slots`.
     #[inline]
     pub(crate) fn for_slots(child: Child, slots: Range<usize>) -> Self {
