@@ -66,13 +66,9 @@ fn records_that_end_with_large_values_fill_their_leaves() {
 
 /// See journal/bug-leaves-sized-by-first-values.md.
 #[test]
-#[should_panic(expected = "known issue: a split sizes all leaves by the first entries")]
 fn records_that_begin_with_large_values_fill_their_leaves() {
     let space_ratio = measure_records("doc");
-    assert!(
-        space_ratio <= MAX_SPACE_RATIO,
-        "known issue: a split sizes all leaves by the first entries: space_ratio is {space_ratio:.1}"
-    );
+    assert!(space_ratio <= MAX_SPACE_RATIO, "space_ratio is {space_ratio:.1}");
 }
 
 #[test]
@@ -83,11 +79,7 @@ fn a_run_whose_values_shrink_after_a_pause_fills_its_leaves() {
 
 /// See journal/bug-leaves-sized-by-first-values.md.
 #[test]
-#[should_panic(expected = "known issue: a run keeps the leaf capacity of its first values")]
 fn a_run_whose_values_shrink_without_a_pause_fills_its_leaves() {
     let space_ratio = measure_shrinking_run(Duration::ZERO);
-    assert!(
-        space_ratio <= MAX_SPACE_RATIO,
-        "known issue: a run keeps the leaf capacity of its first values: space_ratio is {space_ratio:.1}"
-    );
+    assert!(space_ratio <= MAX_SPACE_RATIO, "space_ratio is {space_ratio:.1}");
 }

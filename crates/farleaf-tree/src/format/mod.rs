@@ -43,7 +43,7 @@ pub(crate) mod run_meter;
 mod search;
 mod shift;
 pub(crate) mod short_block;
-mod sizing;
+pub(crate) mod sizing;
 pub(crate) mod spacing;
 mod splice;
 pub(crate) mod split;

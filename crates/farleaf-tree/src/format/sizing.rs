@@ -21,7 +21,7 @@ const MIN_UNEVEN_RELATIVE_CAPACITY: f32 = 0.985;
 /// A node keeps its geometry while that has these shares of the capacity and the slots of the best one.
 const MIN_KEPT_SHARES: (f32, f32) = (0.87, 0.5);
 /// A geometry is chosen by at most this many entries, and this many blocks among them.
-const SAMPLE_ENTRY_COUNT: usize = 128;
+pub(crate) const SAMPLE_ENTRY_COUNT: usize = 128;
 const SAMPLE_BLOCK_COUNT: usize = 16;
 /// The suffix of a fence is expected to have at least this size.
 const MIN_FENCE_BYTES: usize = 2;

@@ -201,6 +201,33 @@ fn append_parts(
     }
 }
 
+/// Measures the entries of a node by the space that they take, in units of which a part holds `part_size`.
+struct SpaceScale {
+    /// The index of the first entry of each part if they are filled from the left, and the end of the last one
+    /// if further entries filled it.
+    bounds: Vec<usize>,
+    part_size: usize,
+    total_size: usize,
+}
+
+impl SpaceScale {
+    fn get_part_count(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    /// Returns the distinct indexes above 0 of the entries at the ascending `offsets`, which are below `total_size`.
+    fn list_indexes(&self, offsets: impl Iterator<Item = usize>) -> Vec<usize> {
+        let get_index = |offset: usize| {
+            let part = offset / self.part_size;
+            let (start, end) = (self.bounds[part], self.bounds[part + 1]);
+            start + offset % self.part_size * (end - start) / self.part_size
+        };
+        let mut indexes: Vec<_> = offsets.map(get_index).filter(|&index| index > 0).collect();
+        indexes.dedup();
+        indexes
+    }
+}
+
 struct Splitter<'a> {
     node: &'a Node,
     max_entries: Option<usize>,
@@ -235,8 +262,9 @@ impl Splitter<'_> {
         } else if is_ascending {
             self.list_ascending_cuts()
         } else if is_wide(left_gap) && is_in_upper_half != Some(true) {
-            let step = self.get_run_count(self.get_capacity(0));
-            (1..count.div_ceil(step)).rev().map(|part| count - part * step).collect()
+            let scale = self.measure_scale();
+            let get_offset = |part| scale.total_size - part * scale.part_size;
+            scale.list_indexes((1..scale.get_part_count()).rev().map(get_offset))
         } else {
             Vec::new()
         };
@@ -273,6 +301,27 @@ impl Splitter<'_> {
 
     fn get_run_count(&self, capacity: usize) -> usize {
         self.spacing.choose_entry_count(capacity)
+    }
+
+    /// Measures the capacity of each part, or only that of the first if all entries have one size.
+    fn measure_scale(&self) -> SpaceScale {
+        let (entries, mut bounds) = (&self.node.entries, vec![0]);
+        let (mut start, mut capacity) = (0, self.get_capacity(0));
+        loop {
+            let part_size = self.get_run_count(capacity);
+            bounds.push(start + part_size);
+            if start + part_size >= entries.len() {
+                let total_size = (bounds.len() - 2) * part_size + entries.len() - start;
+                return SpaceScale { bounds, part_size, total_size };
+            }
+            start += part_size;
+            if !entries.is_uniform() {
+                // The last entries may be too few to fill a part.
+                let fitting_count = self.get_capacity(start);
+                let is_last = start + fitting_count == entries.len();
+                capacity = if is_last { fitting_count.max(capacity) } else { fitting_count };
+            }
+        }
     }
 
     /// Finds the boundary between the run that received the inserts and unrelated keys. Without a
@@ -381,9 +430,10 @@ impl Splitter<'_> {
     }
 
     fn list_even_cuts(&self) -> Vec<usize> {
-        let count = self.node.entries.len();
-        let part_count = count.div_ceil(self.get_run_count(self.get_capacity(0))).clamp(2, count);
-        let slack = count / part_count / 10;
+        let (count, scale) = (self.node.entries.len(), self.measure_scale());
+        let part_count = scale.get_part_count().max(2);
+        let centers =
+            scale.list_indexes((1..part_count).map(|part| part * scale.total_size / part_count));
         let choose_near = |center: usize, candidates: Range<usize>| {
             let rank = |&index: &usize| {
                 (
@@ -393,10 +443,12 @@ impl Splitter<'_> {
             };
             candidates.filter(|&index| self.can_cut(index)).min_by_key(rank)
         };
-        let centers = (1..part_count).map(|part| part * count / part_count);
-        let indexes: Vec<usize> = centers
-            .filter_map(|center| choose_near(center, center - slack..center + slack + 1))
-            .collect();
+        let bounds = [&[0], &centers[..], &[count]].concat();
+        let choose_cut = |&[start, center, end]: &[usize; 3]| {
+            let slack = (count / part_count).min(center - start).min(end - center) / 10;
+            choose_near(center, center - slack..center + slack + 1)
+        };
+        let indexes: Vec<usize> = bounds.array_windows().filter_map(choose_cut).collect();
         if !indexes.is_empty() {
             return indexes;
         }

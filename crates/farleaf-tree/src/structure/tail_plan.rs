@@ -13,6 +13,7 @@ use crate::format::forecast::{Forecast, LeafExtent, MAX_EXTENT_COUNT, get_span_u
 use crate::format::leaf_counts::{LeafCounts, Totals};
 use crate::format::node::Node;
 use crate::format::run_meter::{RunDensity, RunMeter};
+use crate::format::sizing::SAMPLE_ENTRY_COUNT;
 use crate::format::spacing::Spacing;
 use crate::format::split::LeafCapacity;
 use crate::key::{Probe, copy_bytes, create_fence, get_coordinate};
@@ -43,12 +44,16 @@ const MIN_TOP_HEIGHT: f64 = 0.6;
 /// confirmed is too sparse if they have less than this share of their entries.
 const MIN_SPLIT_FILL: f64 = 1.0 / 8.0;
 const MAX_EMPTY_LEAVES: usize = 4;
+/// A plan ends if its entries have shrunk below this share of their size.
+const MIN_SIZE_SHARE: f64 = 0.5;
 
 pub(super) struct TailPlan {
     /// The bytes that precede a coordinate.
     prefix: Bytes,
     spacing: Spacing,
     capacity: LeafCapacity,
+    /// The mean size of the entries for which `capacity` was measured, without `prefix`.
+    entry_bytes: usize,
     /// The coordinate of the low fence of the tail, and the span of a leaf at the latest density.
     next_low: u64,
     span: u64,
@@ -120,6 +125,7 @@ impl TailPlan {
             prefix: copy_bytes(prefix),
             spacing,
             capacity,
+            entry_bytes: measure_entry_bytes(tail, prefix_length),
             next_low: if is_near { low } else { first } & !(get_span_unit(span) - 1),
             entry_span: density.entry_span,
             span,
@@ -150,6 +156,9 @@ impl TailPlan {
         now: Timestamp,
     ) -> Option<bool> {
         (tail.low == self.expected_low && meter.get_spacing() == self.spacing).then_some(())?;
+        // The leaves of smaller entries would stay nearly empty. The next plan measures their capacity.
+        let entry_bytes = measure_entry_bytes(tail, self.prefix.len());
+        (entry_bytes as f64 >= MIN_SIZE_SHARE * self.entry_bytes as f64).then_some(())?;
         let (newest_key, has_random_keys) =
             (tail.entries.get_last_key()?, self.spacing == Spacing::Random);
         let get_max_error = |totals: Totals| {
@@ -360,4 +369,11 @@ impl TailPlan {
             extents: self.extents.iter().take(MAX_EXTENT_COUNT).copied().collect(),
         })
     }
+}
+
+/// Returns the mean size of the first entries of `tail`, without the `prefix_length` bytes that their keys share.
+fn measure_entry_bytes(tail: &Node, prefix_length: usize) -> usize {
+    let count = tail.entries.len().min(SAMPLE_ENTRY_COUNT);
+    let sizes = (0..count).map(|index| tail.entries.get_key_and_value(index).len());
+    (sizes.sum::<usize>() / count.max(1)).saturating_sub(prefix_length)
 }
