@@ -40,4 +40,21 @@ Opening the pool again after a damaged file would let clients read every key as 
 Nothing on the path of a request. A repair takes two more epochs and one range delete per emptied range. A trusted rollback now reads every node. `--accept-loss` no longer implies `--force`.
 
 **Test.** `backups/drills.rs` draws writes, deletes, batches, a crash, dumps, an eviction and one or two double losses on real processes. It restores all files in a random order, and compares every key with a model before and after the replay.
-90 seeds passed on two cores. With the `restore` or the `recover` of the previous code, all three of its tests fail.
+A fourth test resumes one or two of three servers from old images, and ends with a restore into a new pool. 25 seeds of each test passed.
+
+Each old bug was then put back alone, in a temporary build, and the four tests ran with their default seeds. The first three tests alone reach neither a rollback nor a new pool.
+
+| Bug | Failed tests |
+| --- | --- |
+| An export file wins over a dump | 2 |
+| `--force --accept-loss` accepts the lost ranges | 1 |
+| An intent without its anchor is kept | 1 |
+| A new pool answers until its dump is verified | 1, the only one that ran |
+| An older dump follows a newer one | 3 |
+| A trusted rollback keeps the loss epoch, so that `dump` replaces the newer file | 1 |
+| `recover` says `ok` beside lost ranges | 3 |
+| A repeated `recover` omits the export files | 1 |
+| The scheduled dump fails for good | 3 |
+| A dump that is newer than the survivors is taken | 1 |
+
+The replay that a surviving key suppresses is a bug of the application, which [the tests of the examples](bug-replay-after-loss.md) cover.

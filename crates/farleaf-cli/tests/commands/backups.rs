@@ -338,7 +338,8 @@ fn a_dump_that_is_newer_than_a_trusted_survivor_repairs_no_range() {
 
 #[test]
 fn a_dump_that_is_newer_than_the_images_of_its_own_epoch_repairs_no_range() {
-    let entries = create_entries(300, 10_000);
+    // These values are on all pairs of servers.
+    let entries = create_entries(400, 20_000);
     let mut site = Site::start_durable(4, &entries);
     site.run("dump old.dump");
     let old_images = site.copy_images(2);
