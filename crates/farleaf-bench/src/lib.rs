@@ -32,6 +32,7 @@ mod request;
 mod scenario;
 mod search;
 mod secondary;
+mod share;
 pub mod simulation;
 mod trace;
 mod unfinished;

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{EntryId, Share};
+use crate::share::{EntryId, Share};
 
 /// Bounds the size of a table: 256 KiB in memory, and about 50 KiB in a result file.
 const MAX_CELL_COUNT: u64 = 1 << 15;
