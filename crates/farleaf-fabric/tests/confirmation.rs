@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LogPosition};
 use farleaf_fabric::wire::{
@@ -157,4 +158,47 @@ fn a_write_rate_is_at_least_the_share_of_one_worker_in_the_minimum_of_the_pool()
         link.deliver_reply(encode_rate_notice(0, announced).to_vec());
         assert_eq!(link.get_write_rate(), expected);
     }
+}
+
+fn advance_time(fabric: &Fabric, milliseconds: u64) {
+    fabric.advance_time(fabric.get_time() + Duration::from_millis(milliseconds));
+}
+
+#[test]
+fn the_reply_to_a_heartbeat_confirms_earlier_replies() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    let read = link.read(ADDRESS, 8);
+    link.take_request().unwrap();
+    advance_time(&fabric, 300);
+    link.record_partial_reply();
+    link.renew_lease();
+    link.take_request().unwrap();
+    answer_frame(&link, &[7; 8], None, [100, 50]);
+    assert!(read.get_data().is_none());
+    answer_frame(&link, &[], None, [100, 100]);
+    assert_eq!((read.get_data(), link.get_reply_count()), (Some(&[7; 8][..]), 1));
+}
+
+#[test]
+fn a_partial_reply_is_progress_only_if_an_awaited_confirmation_can_be_behind_it() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    let send_read = || {
+        link.read(ADDRESS, 8);
+        link.take_request().unwrap();
+        advance_time(&fabric, 1);
+    };
+    let count_progress = || {
+        let byte_count = link.get_byte_count();
+        link.record_partial_reply();
+        link.get_byte_count() - byte_count
+    };
+    send_read();
+    send_read();
+    answer_frame(&link, &[7; 8], None, [100, 50]);
+    send_read();
+    assert_eq!(count_progress(), 1);
+    answer_frame(&link, &[7; 8], None, [100, 50]);
+    assert_eq!(count_progress(), 0);
 }

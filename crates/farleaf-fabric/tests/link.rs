@@ -4,7 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
-use farleaf_fabric::wire::{MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader, ReplyStatus};
+use farleaf_fabric::wire::{
+    MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader, ReplyStatus, encode_notice,
+};
 use farleaf_fabric::{Address, Fabric, Link, LinkError, Purpose, Region, Ticket, Traffic};
 use futures::FutureExt;
 
@@ -251,4 +253,68 @@ fn traffic_is_counted_under_the_innermost_purpose() {
     assert_eq!(counts, [(2, 48), (1, 32), (0, 36), (1, 30)]);
     let wire_bytes: u64 = totals.values().map(|total| total.wire_bytes).sum();
     assert_eq!(wire_bytes, traffic.sent_bytes + traffic.received_bytes);
+}
+
+/// Advances the time by one tick, and returns the lengths of the requests that leave after [`Link::renew_lease`].
+fn renew_after_tick(fabric: &Fabric, link: &Link) -> Vec<usize> {
+    fabric.advance_time(fabric.get_time() + Duration::from_millis(100));
+    fabric.start_turn();
+    link.renew_lease();
+    std::iter::from_fn(|| Some(link.is_frame_due().then(|| link.take_request())??.len())).collect()
+}
+
+#[test]
+fn a_heartbeat_overtakes_unsent_verbs_while_bytes_arrive_and_counts_as_no_frame() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    let first = link.read(ADDRESS, 8);
+    link.take_request().unwrap();
+    let second = link.read(ADDRESS, 8);
+    let mut lengths = Vec::new();
+    for _ in 0..30 {
+        let byte_count = link.get_byte_count();
+        link.record_partial_reply();
+        assert!(link.get_byte_count() > byte_count);
+        lengths.extend(renew_after_tick(&fabric, &link));
+    }
+    assert_eq!(lengths, [4; 10]);
+    // Without further bytes, the last one leaves within 500 ms.
+    assert_eq!((0..20).flat_map(|_| renew_after_tick(&fabric, &link)).count(), 1);
+
+    link.deliver_reply(encode_reply(b"first...", false));
+    link.take_request().unwrap();
+    (0..11).for_each(|_| link.deliver_reply(encode_reply(&[], false)));
+    assert_eq!((link.get_reply_count(), link.get_in_flight_count()), (1, 1));
+    link.deliver_reply(encode_reply(b"second..", false));
+    assert_eq!([first.get_data(), second.get_data()], [Some(&b"first..."[..]), Some(b"second..")]);
+}
+
+#[test]
+fn the_path_delay_excludes_the_time_of_transfers_and_of_waits_for_the_log() {
+    let fabric = Fabric::new(1);
+    let [link, other] = ["first", "second"].map(|address| fabric.connect(address));
+    let measure_delay_ms = |inject_event: &dyn Fn()| {
+        link.ping();
+        link.take_request().unwrap();
+        for _ in 0..8 {
+            fabric.advance_time(fabric.get_time() + Duration::from_millis(100));
+            inject_event();
+        }
+        link.deliver_reply(encode_reply(&[], false));
+        link.take_longest_path_delay().as_millis()
+    };
+    assert_eq!(measure_delay_ms(&|| {}), 799);
+    assert_eq!(measure_delay_ms(&|| link.record_partial_reply()), 100);
+    assert_eq!(measure_delay_ms(&|| link.deliver_reply(encode_notice(0).to_vec())), 100);
+    other.read(ADDRESS, 512 << 10);
+    other.take_request().unwrap();
+    assert_eq!(measure_delay_ms(&|| {}), 299);
+    other.deliver_reply(encode_reply(&[0; 512 << 10], false));
+    assert_eq!(measure_delay_ms(&|| {}), 799);
+    let transfer_bytes = || {
+        other.read(ADDRESS, 64 << 10);
+        other.take_request().unwrap();
+        other.deliver_reply(encode_reply(&[0; 64 << 10], false));
+    };
+    assert_eq!(measure_delay_ms(&transfer_bytes), 299);
 }

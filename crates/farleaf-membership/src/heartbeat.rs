@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, LeaseId, Link, Sleep};
+use farleaf_fabric::{Fabric, LeaseId, Link, SeededBug, Sleep};
 use futures::future::{Either, select};
 
 use super::error::SessionEnd;
@@ -90,10 +90,22 @@ pub(super) async fn wait_for_isolation(
     while duration < ISOLATION_TIMEOUT {
         let earlier_count = count_bytes();
         wait_for_tick(fabric, lease).await;
+        // The links to a suspected failure domain have no monitor.
+        links.iter().for_each(|link| link.renew_lease());
         duration = if count_bytes() > earlier_count { Duration::ZERO } else { duration + TICK };
     }
     fabric.count_event("worker_isolated");
     SessionEnd::Silent { address: links[0].get_address().to_owned(), duration }
+}
+
+/// Returns at the first tick by which the server of `link` has made progress.
+pub(super) async fn wait_for_progress(fabric: &Fabric, lease: LeaseId, link: &Link) {
+    let earlier_count = link.get_byte_count();
+    while link.get_byte_count() == earlier_count
+        || fabric.has_bug(SeededBug("suspect-needs-new-reply"))
+    {
+        wait_for_tick(fabric, lease).await;
+    }
 }
 
 /// Returns for how long frames have had no reply. It counts ticks instead of time, so that a pause
@@ -114,6 +126,7 @@ async fn wait_for_silence(
         if fabric.get_time() - started_at > TICKS_PER_HEARTBEAT * TICK {
             link.ping();
         }
+        link.renew_lease();
         if link.get_byte_count() > earlier_count {
             (silence, quiet_tick_count) = (Duration::ZERO, 0);
             continue;

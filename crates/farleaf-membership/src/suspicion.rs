@@ -13,7 +13,9 @@ use futures::future::{Either, LocalBoxFuture, Shared, join_all, select, select_a
 
 use super::contact::Contact;
 use super::error::{JoinError, SessionEnd};
-use super::heartbeat::{TICK, get_silence_timeout, sleep_in_steps, wait_for_isolation};
+use super::heartbeat::{
+    TICK, get_silence_timeout, sleep_in_steps, wait_for_isolation, wait_for_progress,
+};
 use super::joiner::Joiner;
 use super::joiner::search::Replies;
 use super::lease::{Lease, PartialLease};
@@ -104,7 +106,7 @@ async fn reach_verdict(
             others,
             member,
             link,
-            reply: wait_for_reply(link).boxed_local().shared(),
+            reply: wait_for_reply(lease, link).boxed_local().shared(),
         }
     };
     let suspicions: Vec<_> = domain.iter().map(create_suspicion).collect();
@@ -137,12 +139,13 @@ async fn reach_verdict(
         .map_or(Verdict::LeaseLost, |it| it.0))
 }
 
-/// Waits for a reply on the `link` to a suspect. It stays pending if the link is broken.
-async fn wait_for_reply(link: &Link) -> Verdict {
-    match link.ping().await {
-        Ok(_) => Verdict::Cleared,
-        Err(LinkError::Disconnected(_)) => pending().await,
-        Err(_) => Verdict::LeaseLost,
+/// Waits for a reply on the `link` to a suspect, or for a part of one, since the ping waits behind the backlog of
+/// `lease`. It stays pending if the link is broken.
+async fn wait_for_reply(lease: &Lease, link: &Link) -> Verdict {
+    match select(link.ping(), pin!(wait_for_progress(&lease.fabric, lease.id, link))).await {
+        Either::Left((Ok(_), _)) | Either::Right(_) => Verdict::Cleared,
+        Either::Left((Err(LinkError::Disconnected(_)), _)) => pending().await,
+        Either::Left((Err(_), _)) => Verdict::LeaseLost,
     }
 }
 

@@ -14,6 +14,8 @@ const MAX_TIME: u64 = (1 << TIME_BITS) - 1;
 const STEP_SHIFT: usize = 5 * TIME_BITS;
 const STEP_MASK: u32 = (1 << 12) - 1;
 const HAS_PROXY_BIT: u64 = 1 << 62;
+/// Earlier releases neither set nor read it.
+const HAS_FULL_LINKS_BIT: u64 = 1 << 63;
 
 /// What a step of a commit can wait for, apart from the work of its own worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub struct ProgressReport {
     pub peak_delay: Delay,
     /// The latest round trip of the slowest link, less the time in which the worker was paused or busy.
     pub link_delay: Duration,
+    /// `link_delay` is long only because of the bytes of the worker, or because of a redo log.
+    pub has_full_links: bool,
     /// The series of pauses that the worker is in.
     pub series: Option<PauseSeries>,
     /// The worker leaves its locks to a faster one.
@@ -65,6 +69,7 @@ impl ProgressReport {
             word << TIME_BITS | MAX_TIME.min(time.div_duration_f64(TIME_UNIT) as u64)
         };
         (u64::from(self.has_proxy) * HAS_PROXY_BIT)
+            | (u64::from(self.has_full_links) * HAS_FULL_LINKS_BIT)
             | u64::from(step_count & STEP_MASK) << STEP_SHIFT
             | times.into_iter().fold(0, add_time)
     }
@@ -76,6 +81,7 @@ impl ProgressReport {
         Self {
             peak_delay: Delay { link, pause },
             link_delay,
+            has_full_links: word & HAS_FULL_LINKS_BIT != 0,
             series: (!duration.is_zero()).then_some(PauseSeries {
                 duration,
                 lock_time,
@@ -128,6 +134,7 @@ mod tests {
             ProgressReport {
                 peak_delay: Delay { link, pause },
                 link_delay,
+                has_full_links: true,
                 series,
                 has_proxy: true,
             }

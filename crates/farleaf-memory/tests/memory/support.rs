@@ -156,6 +156,17 @@ impl TcpClient {
         [&header[..], &body].concat()
     }
 
+    /// As [`TcpClient::receive_reply`], but skips notices, which a frame gets if its bytes arrive slowly.
+    pub fn receive_results(&mut self) -> Vec<u8> {
+        loop {
+            let reply = self.receive_reply();
+            let header = ReplyHeader::decode(reply.first_chunk().unwrap()).unwrap();
+            if header.status != ReplyStatus::Notice {
+                return reply;
+            }
+        }
+    }
+
     /// Returns the number of bytes that arrive before the server closes the connection.
     pub fn wait_for_close(mut self) -> usize {
         let mut bytes = Vec::new();
@@ -169,6 +180,6 @@ impl TcpClient {
 impl Client for TcpClient {
     fn exchange_frame(&mut self, frame: &[u8]) -> Vec<u8> {
         self.0.write_all(frame).unwrap();
-        self.receive_reply()
+        self.receive_results()
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use farleaf_fabric::Token;
 use farleaf_fabric::handshake::{HandshakeError, MESSAGE_BYTES};
-use farleaf_fabric::wire::{MAX_VERB_BYTES, Verb};
+use farleaf_fabric::wire::{MAX_VERB_BYTES, Verb, encode_notice};
 use farleaf_memory::{Server, ServerOptions};
 
 use crate::support::*;
@@ -102,6 +102,42 @@ fn a_frame_that_waits_in_the_server_keeps_its_lease() {
     assert!(started_at.elapsed() >= Duration::from_millis(700));
 }
 
+/// Sends `chunks` at intervals of a tenth of the default lease timeout.
+fn send_slowly<'a>(client: &mut TcpClient, chunks: impl IntoIterator<Item = &'a [u8]>) {
+    for chunk in chunks {
+        std::thread::sleep(Duration::from_millis(100));
+        client.0.write_all(chunk).unwrap();
+    }
+}
+
+#[test]
+fn a_frame_that_arrives_slowly_keeps_its_lease_and_gets_notices() {
+    let server = start_server(|options| options.memory.lease_timeout = Duration::from_secs(1));
+    let mut client = TcpClient::connect(&server).with_lease(1);
+    let frame = encode_verbs(&[Verb::Write { address: locate_data(0), data: &[1; 4096] }]);
+    send_slowly(&mut client, frame.chunks(200));
+    assert_eq!(client.receive_reply(), encode_notice(0));
+    assert_eq!(decode_reply(&client.receive_results()), Some(vec![]));
+}
+
+/// The server still reads behind the smaller backlog, and leaves the heartbeats in the kernel behind the larger one.
+#[test]
+fn heartbeats_keep_a_lease_while_unsent_replies_block_its_frames() {
+    const READ_COUNT: usize = 100;
+    let server = start_server(|options| options.memory.lease_timeout = Duration::from_secs(1));
+    let read = encode_verbs(&[Verb::Read { address: locate_data(0), length: MAX_VERB_BYTES }]);
+    let heartbeat = encode_verbs(&[]);
+    for (id, backlog_count) in [(1, 0), (2, 4000)] {
+        let mut client = TcpClient::connect(&server).with_lease(id);
+        let backlog = [read.repeat(READ_COUNT), heartbeat.repeat(backlog_count)].concat();
+        client.0.write_all(&backlog).unwrap();
+        send_slowly(&mut client, [&heartbeat[..]; 20]);
+        for _ in 0..READ_COUNT + backlog_count + 20 {
+            assert!(decode_reply(&client.receive_results()).is_some(), "lease {id} has expired");
+        }
+    }
+}
+
 #[test]
 fn a_client_that_never_reads_is_throttled_and_stalls_no_other() {
     let server = start_server(|_| {});
@@ -127,9 +163,9 @@ fn pipelined_frames_keep_their_order_under_jitter_and_fragmentation() {
         encode_verbs(&[Verb::FetchAndAdd { address: locate_data(0), addend: 1 }]).repeat(2000),
     );
     bytes.chunks(1237).for_each(|chunk| client.0.write_all(chunk).unwrap());
-    assert_eq!(decode_reply(&client.receive_reply()), Some(vec![]));
+    assert_eq!(decode_reply(&client.receive_results()), Some(vec![]));
     for expected in 0..2000u64 {
-        assert_eq!(decode_reply(&client.receive_reply()).unwrap(), expected.to_le_bytes());
+        assert_eq!(decode_reply(&client.receive_results()).unwrap(), expected.to_le_bytes());
     }
     assert!(client.read_bytes(locate_data(8), MAX_VERB_BYTES) == data);
 }
@@ -208,7 +244,7 @@ fn increment_word(
         let (verb_count, frames) = &frames[usize::from(is_saturating.load(Relaxed))];
         client.0.write_all(frames).unwrap();
         for _ in 0..3 {
-            let results = decode_reply(&client.receive_reply()).unwrap();
+            let results = decode_reply(&client.receive_results()).unwrap();
             assert_eq!(results[..8], u64::to_le_bytes(expected));
             expected += *verb_count as u64;
         }

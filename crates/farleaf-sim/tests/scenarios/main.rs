@@ -21,6 +21,7 @@ mod failover;
 mod fast_tails;
 mod fencing;
 mod forecasts;
+mod full_links;
 mod handoffs;
 mod holder_backlog;
 mod hot_keys;

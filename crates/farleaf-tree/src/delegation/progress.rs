@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::Timestamp;
+use farleaf_fabric::{SeededBug, Timestamp};
 use farleaf_pool::{Delay, PauseSeries, ProgressReport};
 
 use crate::context::{Context, deref_to_context};
@@ -31,6 +31,7 @@ pub(crate) struct ProgressReporter {
     context: Rc<Context>,
     locks: Rc<LockTable>,
     series: Cell<Option<PauseSeries>>,
+    has_full_links: Cell<bool>,
     published_word: Cell<u64>,
 }
 
@@ -38,8 +39,8 @@ deref_to_context!(ProgressReporter);
 
 impl ProgressReporter {
     pub(crate) fn start(context: Rc<Context>, locks: Rc<LockTable>) {
-        let (series, published_word) = Default::default();
-        let reporter = Rc::new(Self { context, locks, series, published_word });
+        let (series, has_full_links, published_word) = Default::default();
+        let reporter = Rc::new(Self { context, locks, series, has_full_links, published_word });
         reporter.spawner.spawn(reporter.clone().sample_periodically());
     }
 
@@ -48,6 +49,7 @@ impl ProgressReporter {
         // it for which the reply cannot have waited for this worker.
         let mut link_delays =
             vec![(Duration::ZERO, Duration::ZERO); self.session.get_member_count()];
+        let mut path_delays = vec![Duration::ZERO; link_delays.len()];
         let mut previous_local_time = Duration::ZERO;
         loop {
             let work_time = self.measure_work(self.session.sleep_coarsely(SAMPLE_INTERVAL)).await;
@@ -58,16 +60,23 @@ impl ProgressReporter {
             for (member, delay) in link_delays.iter_mut().enumerate() {
                 let link = self.session.get_member_link(member);
                 let age = link.get_oldest_send_time().map(|it| self.fabric.get_time() - it);
+                let path_delay = link.take_longest_path_delay().saturating_sub(wait_time);
                 // The age of a frame in flight is only a lower bound.
                 if let Some(round_trip) = link.take_longest_round_trip()
                     && (Some(round_trip) != age || round_trip > delay.0)
                 {
                     *delay = (round_trip, round_trip.saturating_sub(wait_time));
+                    path_delays[member] = path_delay;
                 }
             }
             let link = link_delays.iter().map(|it| it.0).max().unwrap_or_default();
             let network_time = link_delays.iter().map(|it| it.1).max().unwrap_or_default();
             self.worker.delays.add_sample(Delay { link, pause }, network_time);
+            self.has_full_links.set(
+                network_time > MAX_HOLDER_DELAY
+                    && path_delays.iter().all(|&delay| delay <= MAX_HOLDER_DELAY)
+                    && !self.fabric.has_bug(SeededBug("full-links-count-as-distance")),
+            );
             if pause > MIN_SLOW_DELAY && self.series.get().is_none() {
                 self.series.set(Some(PauseSeries { duration: pause, ..PauseSeries::default() }));
                 self.spawner.spawn(self.clone().count_steps(pause));
@@ -133,6 +142,7 @@ impl ProgressReporter {
         let report = ProgressReport {
             peak_delay: self.worker.delays.get_peak(),
             link_delay: self.worker.delays.get_link_delay(),
+            has_full_links: self.has_full_links.get(),
             series: self.series.get(),
             has_proxy: self.has_proxy(),
         };

@@ -64,11 +64,13 @@ impl HolderMonitor {
     }
 
     async fn watch_holder(self: Rc<Self>, holder: LeaseId) {
-        if let Some(wait_time) = self.wait_until_overdue(holder).await {
+        if let Some((wait_time, report)) = self.wait_until_overdue(holder).await {
             self.fabric.count_event("holder_revoked");
             tracing::warn!(
                 holder = holder.0,
                 ?wait_time,
+                link_delay = ?report.link_delay,
+                pause = ?report.peak_delay.pause,
                 "revoking the lease of a paused or slow holder"
             );
             self.session.directory.revoke_everywhere(holder).await;
@@ -77,8 +79,9 @@ impl HolderMonitor {
     }
 
     /// Returns the age of the oldest lock, unanswered operation or waiting write of `holder`, once that exceeds the
-    /// timeout while it hardly progresses. Returns `None` if it is prompt, or nothing waits for it any more.
-    async fn wait_until_overdue(&self, holder: LeaseId) -> Option<Duration> {
+    /// timeout while it hardly progresses, and its last report. Returns `None` if it is prompt, or nothing waits for it
+    /// any more.
+    async fn wait_until_overdue(&self, holder: LeaseId) -> Option<(Duration, ProgressReport)> {
         let mut report = self.read_delayed_report(holder).await?;
         let mut changed_at = self.fabric.get_time();
         // The last time at which its links were not known to be slow.
@@ -105,7 +108,11 @@ impl HolderMonitor {
             }
             reports.extend(is_punctual.then_some(report));
             if reports.len() > COMPARED_STEP_COUNT {
-                let (first, report_age) = (reports.pop_front()?, now - changed_at);
+                let (first, mut report_age) = (reports.pop_front()?, now - changed_at);
+                if report.has_full_links {
+                    // The next report queues behind the frames of the holder.
+                    report_age = report_age.saturating_sub(report.link_delay);
+                }
                 let lock_time = report.series.map(|it| it.lock_time).filter(|it| !it.is_zero());
                 let wait_time = (lock_time.map(|it| it + report_age))
                     .max(self.delegator.get_wait_time(holder))
@@ -119,11 +126,11 @@ impl HolderMonitor {
                 let paused_time = find_paused_time(&first, &report).map(|it| it + report_age);
                 let is_paused = paused_time > Some(timeout);
                 if wait_time > Some(timeout) && (has_slow_link || is_paused) {
-                    return wait_time;
+                    return Some((wait_time?, report));
                 }
                 // A write that waits for a lock is at no holder, and may have waited for other paused ones.
                 if is_paused && self.worker.pending.has_write_older_than(timeout) {
-                    return paused_time;
+                    return Some((paused_time?, report));
                 }
             }
         }
@@ -137,9 +144,12 @@ impl HolderMonitor {
         (report.series.is_some() || self.has_slow_link(&report, 1)).then_some(report)
     }
 
-    /// Returns whether the holder of `report` has a link on which it cannot finish its commits in time.
+    /// Returns whether the holder of `report` has a link on which it cannot finish its commits in time, whatever their
+    /// size. A successor would have the bytes of a holder with full links, and its backlog too.
     fn is_distant(&self, report: &ProgressReport) -> bool {
-        report.link_delay > MAX_HOLDER_DELAY && self.has_slow_link(report, SLOW_FACTOR)
+        report.link_delay > MAX_HOLDER_DELAY
+            && !report.has_full_links
+            && self.has_slow_link(report, SLOW_FACTOR)
     }
 
     /// Returns whether the holder of `report` has a link that is `factor` times slower than any of this worker.

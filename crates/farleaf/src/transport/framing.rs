@@ -77,7 +77,12 @@ impl Framing {
                 break;
             }
             self.deliver_complete_replies(link)?;
-            if !is_closing && (receipt == Receipt::Short || link.get_in_flight_count() == 0) {
+            if !self.reply.is_empty() {
+                link.record_partial_reply();
+            }
+            let is_idle =
+                || link.get_in_flight_count() == 0 && link.get_expected_reply_length().is_none();
+            if !is_closing && (receipt == Receipt::Short || is_idle()) {
                 break;
             }
         }
