@@ -44,6 +44,19 @@ It caught frames without positions at the first seed, a missing lock at the 18th
 On real processes, all servers and compute servers were killed under load, and the last 1 to 12 blocks of one log were zeroed. Before the change, 11 of 29 runs had a wrong answer, an unreadable key or a failed `check`.
 After it, none of 32 had. The pool detected the loss in 27 of those, and resumed with all members in the others.
 
+## The speed of the roll-forward
+
+After a power loss on 200 machines, one worker needed 8 s for 72,800 nodes. It copied 64 nodes per shard and 8 shards at a time, and the newest leaves are in few shards. One limit of 4,096 nodes now covers all shards, and 32 shards are listed at a time.
+
+| Simulator: 12 servers, a round trip of 6 ms, and the time to the first session | Before | Now |
+| --- | --- | --- |
+| No marked node | 0.65 s | 0.20 s |
+| 12,190 marked nodes | 1.45 s | 0.27 s |
+| The same, if the machine of the worker carries 150 MB/s | 1.62 s | 0.84 s |
+
+The link of that one machine is now the limit, since each node passes it twice. At 150 MB/s, 72,800 nodes would still take 4 s. We did not spread the shards over the waiting workers: a worker of an earlier release that
+takes the lock over would not fence them, and a late copy would overwrite a newer commit.
+
 ## What remains
 
 Two faults at once: a second disk drops writes too, or the member with the other copy is evicted before the pool has resumed. Only that member may then have known the lost position. Heartbeats tell all others within 0.3 s.

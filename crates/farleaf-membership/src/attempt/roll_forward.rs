@@ -29,9 +29,10 @@ use crate::starts::{KnownStarts, Starts};
 
 /// A lease that waits for another checks at intervals of this time and a round trip.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Each shard has at most 256 KiB in flight.
-const SHARD_CONCURRENCY: usize = 8;
-const NODE_CONCURRENCY: usize = 64;
+/// Each shard has at most 256 KiB of lock words in flight.
+const SHARD_CONCURRENCY: usize = 32;
+/// The nodes of all shards have at most 16 MiB in flight. A copy takes three round trips and a sync.
+const NODE_CONCURRENCY: usize = 4096;
 
 /// Returns once no member of `lease` awaits a roll-forward. `starts` has those of every member.
 pub(super) async fn roll_forward_members(
@@ -55,10 +56,12 @@ pub(super) async fn roll_forward_members(
             let primary = shard.primary.get_member_index();
             shard.has_backup() && members.iter().any(|&(member, _)| member == primary)
         });
-        let roll_forward = async |(index, _)| roll_forward_shard(lease, index).await;
         stream::iter(shards)
-            .map(Ok)
-            .try_for_each_concurrent(SHARD_CONCURRENCY, roll_forward)
+            .map(|(index, _)| list_locked_nodes(lease, index))
+            .buffer_unordered(SHARD_CONCURRENCY)
+            .map_ok(|nodes| stream::iter(nodes).map(Ok))
+            .try_flatten()
+            .try_for_each_concurrent(NODE_CONCURRENCY, |node| roll_forward_node(lease, node))
             .await?;
         for (member, start) in members {
             lease.links[member].write_word(ROLLED_FORWARD_START_WORD, start);
@@ -113,7 +116,8 @@ async fn revoke_partial_leases(lease: &Lease) -> Result<(), JoinError> {
     try_join_all(revocations).await.map(drop)
 }
 
-async fn roll_forward_shard(lease: &Lease, shard: usize) -> Result<(), JoinError> {
+/// Returns the locked nodes of `shard` that can have a commit on its backup.
+async fn list_locked_nodes(lease: &Lease, shard: usize) -> Result<Vec<NodeId>, JoinError> {
     let lock_words =
         list_shard_locks(lease, shard, lease.configuration.shards[shard].primary).await?;
     let mut nodes: Vec<_> = lock_words.into_iter().map(|(node, _)| node).collect();
@@ -125,13 +129,13 @@ async fn roll_forward_shard(lease: &Lease, shard: usize) -> Result<(), JoinError
             nodes.retain(|node| !tables.contains(&node.get_table()));
         }
     }
-    let roll_forward = async |node| roll_forward_node(lease, shard, node).await;
-    stream::iter(nodes).map(Ok).try_for_each_concurrent(NODE_CONCURRENCY, roll_forward).await
+    Ok(nodes)
 }
 
 /// Copies the locked `node` from its backup if that has a mark.
-async fn roll_forward_node(lease: &Lease, shard: usize, node: NodeId) -> Result<(), JoinError> {
-    let (geometry, shard) = (lease.configuration.geometry, &lease.configuration.shards[shard]);
+async fn roll_forward_node(lease: &Lease, node: NodeId) -> Result<(), JoinError> {
+    let geometry = lease.configuration.geometry;
+    let shard = &lease.configuration.shards[geometry.get_shard(node)];
     let [source, target] =
         [shard.backup, shard.primary].map(|it| &lease.links[it.get_member_index()]);
     let word = read_word(source, geometry.locate_lock(shard.backup.extent, node)).await?;

@@ -129,6 +129,36 @@ fn a_lost_suffix_is_detected_or_rolled_forward() {
     }
 }
 
+/// With 64 nodes per shard and 8 shards at a time, this took over a second.
+#[test]
+fn thousands_of_interrupted_commits_are_rolled_forward_within_80_round_trips() {
+    const LEAF_COUNT: u64 = 12_000;
+    const ROUND_TRIP: Duration = Duration::from_millis(6);
+    let mut options = create_options(Some(4), 256);
+    (options.server_count, options.engine.opens_all_shards) = (12, false);
+    (options.network.batches_frames, options.network.memory.scratch_slot_bytes) = (true, 2 << 20);
+    options.network.disk = Some(DiskOptions { sync_time: SYNC_TIME, log_bytes: 256 << 20 });
+    let mut cluster = Cluster::new(1, options);
+    let workers = cluster.connect_workers(24);
+    load_entries(&mut cluster, workers[0], 0..LEAF_COUNT * 4);
+    workers.iter().for_each(|&worker| _ = cluster.scan_all(worker));
+    cluster.network.options.round_trip = ROUND_TRIP;
+    for (index, &worker) in (0..LEAF_COUNT).zip(workers.iter().cycle()) {
+        cluster.submit(worker, create_put(&create_key(index * 4), b"new"));
+    }
+    cluster.run_for(4 * ROUND_TRIP);
+    workers.iter().for_each(|&worker| cluster.kill_host(worker, Crash::Machine));
+    cluster.get_servers().into_iter().for_each(|server| cycle_power(&mut cluster, server));
+
+    let started_at = cluster.network.get_time();
+    cluster.connect_worker();
+
+    let duration = cluster.network.get_time() - started_at;
+    let commit_count = cluster.network.get_event_count("commit_rolled_forward");
+    assert!(commit_count > 3000 && duration < 80 * ROUND_TRIP, "{commit_count} in {duration:?}");
+    cluster.finish();
+}
+
 fn search_for_failure(bug: SeededBug) {
     let has_failed = |seed| catch_unwind(|| drop(run_seed(seed, Some(bug)))).is_err();
     assert!((0..MAX_SEEDS).any(has_failed), "no seed catches {bug:?}");
