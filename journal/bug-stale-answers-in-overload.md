@@ -34,6 +34,6 @@ Two related gaps are closed. `verify` refuses `--rate` without `--after`, and a 
 
 - A stale answer is found only if it follows the last acknowledgement of its interval. With 200 generators an interval is 1/163 of the run.
 - Staleness below `--write-timeout` is still found only for a generator's own writes.
-- With `--keep`, an entry that outlasts a range delete has no verdict in a step with late writes.
+- With `--keep`, an entry that outlasts a range delete has no verdict in a step with late writes. The scan after such a run accepts it too: after a pause of two generators, it had reported 280 wrong pages for such entries.
 
 **Tests.** `a_stale_answer_is_told_from_a_late_write`, `a_lost_overwrite_is_told_from_a_late_one`, `an_entry_whose_delete_was_not_sent_is_required`, `merged_phases_pass_unless_a_process_or_an_entry_is_missing`, and those of `overdue.rs`.

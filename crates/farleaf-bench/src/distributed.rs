@@ -94,8 +94,9 @@ pub(crate) struct ProcessArguments {
 }
 
 impl ProcessArguments {
-    /// Makes `plan` continue after the runs of `--after`. Returns the steps of the last of them.
-    fn apply_earlier_runs(&self, plan: &mut Plan) -> Result<Option<Vec<Step>>> {
+    /// Makes `plan` continue after the runs of `--after`. Returns the steps of the last of them,
+    /// and whether it had a late write.
+    fn apply_earlier_runs(&self, plan: &mut Plan) -> Result<Option<(Vec<Step>, bool)>> {
         // The order of non-negative numbers is that of their bits.
         let get_key = |result: &ProcessResult| (result.plan.start.to_bits(), result.phase);
         let (mut unfinished, mut last_steps) = (UnfinishedWrites::default(), None);
@@ -118,9 +119,10 @@ impl ProcessArguments {
             );
             let last_step = steps.last().context("--after has a run without steps")?;
             plan.start = Pace::new(&plan.workload, last_step).get_event_end();
+            let has_late_writes = records.iter().any(|record| record.findings.late_writes > 0);
             let stops = records.into_iter().flat_map(|record| record.findings.stop_points);
             unfinished.add_run(plan.start, earlier.get_generator_count(), stops.collect())?;
-            last_steps = Some(steps);
+            last_steps = Some((steps, has_late_writes));
         }
         ensure!(
             self.after.is_empty() || last_steps.is_some(),
@@ -160,7 +162,8 @@ impl ProcessArguments {
         Ok(())
     }
 
-    fn create_setup(&self) -> Result<(Setup, Vec<Step>)> {
+    /// Returns the setup, the steps, and whether the last run of `--after` had a late write.
+    fn create_setup(&self) -> Result<(Setup, Vec<Step>, bool)> {
         let (process_index, count) = (self.process_index, self.process_count);
         for &index in self.victims.iter().chain([&process_index]) {
             ensure!(
@@ -189,19 +192,20 @@ impl ProcessArguments {
             DriverName::Client => Target::Client(pool),
             DriverName::Resp | DriverName::Valkey => bail!("--driver must be library or client"),
         };
+        let has_late_writes = matches!(last_steps, Some((_, true)));
         let steps = match last_steps {
-            Some(steps) if self.phase == Phase::Verify => steps,
+            Some((steps, _)) if self.phase == Phase::Verify => steps,
             _ => {
                 let wall_start = self.start_at.unwrap_or(SystemTime::UNIX_EPOCH);
                 let ramp = if self.ramp { plan.warmup.mul_f64(RAMP_SHARE) } else { Duration::ZERO };
                 plan.schedule_steps(&self.rate, wall_start, max_overrun, ramp)?
             }
         };
-        Ok((Setup { plan, target, process_index }, steps))
+        Ok((Setup { plan, target, process_index }, steps, has_late_writes))
     }
 
     pub(crate) fn run(self, token: Option<&[u8]>) -> Result<ExitCode> {
-        let (setup, steps) = self.create_setup().context(UsageError)?;
+        let (setup, steps, has_late_writes) = self.create_setup().context(UsageError)?;
         let mut result = ProcessResult {
             plan: setup.plan.clone(),
             environment: self.run.describe_environment(self.memory.len(), None),
@@ -223,6 +227,9 @@ impl ProcessArguments {
                 steps
                     .into_iter()
                     .try_for_each(|step| group.execute(Command::Skip(step)).map(drop))?;
+                if has_late_writes {
+                    group.execute(Command::ExcuseLateWrites)?;
+                }
                 result.records.push(run_pass(Command::Verify)?);
             }
         }

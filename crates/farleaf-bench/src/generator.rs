@@ -106,6 +106,8 @@ impl Generator {
             }
             Command::ExcuseLateWrites => {
                 self.scenario.excuse_late_writes();
+                // A late insert may have followed the last range delete of its depot.
+                self.trim.required_before = 0.0;
                 Ok(Record::default())
             }
             Command::Trim(cutoff) => {

@@ -315,6 +315,22 @@ fn a_late_update_is_no_wrong_answer_after_its_step_once_it_is_excused() {
 }
 
 #[test]
+fn a_late_insert_may_outlast_the_range_deletes_once_it_is_excused() {
+    let plan = with_retention(create_plan("parcel-mix", &["depot_count = 5"]));
+    let map = load_map(&plan);
+    let (key, value) = map.lock().unwrap().clone().pop_last().unwrap();
+    let group = start_group(&plan, 0, &map, None);
+    let step = Step { duration: 4 * STEP_DURATION, ..create_step(plan.start) };
+    group.execute(Command::Run(step)).unwrap();
+    group.execute(Command::Trim(plan.start)).unwrap();
+    assert_eq!(map.lock().unwrap().insert(key, value), None);
+    let count_wrong = || group.execute(Command::Verify).unwrap().findings.count_wrong_answers();
+    assert_eq!(count_wrong(), 1);
+    group.execute(Command::ExcuseLateWrites).unwrap();
+    assert_eq!(count_wrong(), 0);
+}
+
+#[test]
 fn a_late_generator_may_see_the_writes_of_later_steps() {
     let plan = Plan { write_timeout: Duration::from_secs(1), ..create_plan("parcel-mix", &[]) };
     let count_wrong_answers = |has_later_steps: bool| {
