@@ -87,7 +87,10 @@ fn the_scan_has_a_verdict_after_generators_were_terminated_and_killed() {
         run_to_exit(&mut create_bench("merge scan"), expected_code);
     };
     run_scan("--after a b", 0);
-    run_scan("--rate=1000 --duration=20min", 1);
+    assert!(report["end"].is_null(), "{report}");
+    let options = format!("--phase=verify {single} --output=scan --rate=1000 --duration=20min");
+    let output = run_to_exit(&mut create_process(&options), 2);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--phase verify needs --after"));
     let client = pool.connect_client();
     let page = client.scan_prefix("").limit(1).next_page().unwrap().unwrap();
     assert!(client.delete(page.get_key(0)).unwrap());
