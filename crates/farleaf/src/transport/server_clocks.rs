@@ -10,9 +10,11 @@ use farleaf_fabric::Timestamp;
 use farleaf_fabric::handshake::ClockReading;
 
 /// The driver reads the clock of one server at this interval, so that drift cannot hide a stop.
-pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// NTP changes the rate of each of two clocks by at most half of this.
-const MAX_DRIFT: f64 = 1e-3;
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// Linux lets a time daemon change the rate of a clock by this share, and chrony uses up to 1/12.
+const MAX_DRIFT: f64 = 0.1;
+/// Half of the lease timeout. A shorter stop has ended no lease, so it is not the reason for a new link.
+const MIN_STOP_DURATION: Duration = Duration::from_millis(500);
 
 /// A reading of a server's clock, and the times of the local clock between which the server took it.
 #[derive(Clone, Copy)]
@@ -23,13 +25,15 @@ pub(super) struct ClockSample {
 }
 
 impl ClockSample {
-    /// Returns a lower bound on the time that the local clock has lost since `earlier`.
+    /// Returns the time that the local clock has lost since `earlier`, or 0 if drift or a short stop explains it.
     fn measure_lost_time(&self, earlier: &Self) -> Duration {
         if self.reading.clock_id != earlier.reading.clock_id {
             return Duration::ZERO;
         }
-        let elapsed = (self.reading.time - earlier.reading.time).mul_f64(1.0 - MAX_DRIFT);
-        elapsed.saturating_sub(self.received_at - earlier.requested_at)
+        let elapsed = self.reading.time - earlier.reading.time;
+        let lost_time = elapsed.saturating_sub(self.received_at - earlier.requested_at);
+        let is_stop = lost_time > elapsed.mul_f64(MAX_DRIFT).max(MIN_STOP_DURATION);
+        if is_stop { lost_time } else { Duration::ZERO }
     }
 }
 
@@ -103,12 +107,13 @@ mod tests {
         let mut add_sample = |address, sample| clocks.add_link_sample(address, sample).as_millis();
         assert_eq!(add_sample("a", create_sample(1, 500_000, 0)), 0);
         assert_eq!(add_sample("b", create_sample(2, 700_000, 0)), 0);
-        assert_eq!(add_sample("a", create_sample(1, 600_090, 100_000)), 0, "drift");
+        assert_eq!(add_sample("a", create_sample(1, 608_300, 100_000)), 0, "drift");
+        assert_eq!(add_sample("a", create_sample(1, 608_800, 100_100)), 0, "a short stop");
         assert_eq!(add_sample("a", create_sample(3, 900_000, 101_000)), 0, "another process");
         assert_eq!(add_sample("a", create_sample(3, 900_100, 109_000)), 0, "a stop of the server");
-        assert_eq!(add_sample("a", create_sample(3, 906_100, 110_000)), 4984);
-        assert_eq!(add_sample("a", create_sample(3, 906_100, 114_984)), 0, "the same stop");
-        assert_eq!(add_sample("b", create_sample(2, 815_000, 114_984)), 0, "the same stop");
+        assert_eq!(add_sample("a", create_sample(3, 906_100, 110_000)), 4990);
+        assert_eq!(add_sample("a", create_sample(3, 906_100, 114_990)), 0, "the same stop");
+        assert_eq!(add_sample("b", create_sample(2, 815_000, 114_990)), 0, "the same stop");
     }
 
     #[test]
