@@ -28,6 +28,15 @@ A queue of any length now ends no lease while bytes flow, or while it grows by l
 | 16 workers, links of 1.5 MB/s, three rates | 2, 13 and 10 | 0, 2 and 0 |
 | 48 workers, links of 2 MB/s, three rates | 2, 42 and 30 | 0, 0 and 0, but 31 at a fourth rate |
 
+On real processes, that test lost a zone with links of 150 Mbit/s, so that the pool stayed overloaded for 30 to 35 s. These are single runs of the `dev` profile. None evicted a healthy server.
+
+| Code | Expired leases | Revocations | Completed in the last 15 s |
+| --- | --- | --- | --- |
+| 920bc2b4 | 80 | 7 | 32% |
+| With the first version of this fix and of that for [holders](bug-full-links-revoke-holders.md) | 0 | 0 | 59% |
+| With both, and the [merge of backlogs](link-overloads.md) | 0 | 0 | 71% |
+| The same with the redo log, and a smaller pool | 0 | 0 | 74% |
+
 **Cost.** A cut of only the replies of one link, just after a stall, ends the lease up to 0.5 s later. A memory server whose link is very slow but steady is no longer evicted as silent, and is only avoided.
 
 ## What failed
