@@ -47,6 +47,22 @@ On real processes, with links of 190 Mbit/s, a bound of 0.8 s and the loss of a 
 | Completed 45 to 60 s after the loss | 50%, at 877 bytes | 99%, with a few generators ever further behind | All | All |
 | The last lag ended after | Never | Never | 40 s | 30 s |
 
+## The queues of the copies
+
+With a bound of 3.3 s, the real processes then drained after the loss of a zone, but 560,000 to 750,000 attempts failed, where one run before the change had 280,000. Round trips stayed at 125 to 200 ms for 25 s after the copies had ended.
+A read window takes the delay that remains at its smallest size for a constant *base delay*, and aims above that. The copies had caused that delay. Afterwards the reads of all workers kept it, so none saw it fall. Every step of a write
+was then twice as slow, and the strict merge let writes time out.
+
+**The windows now keep no base delay while copies run.** 120,000 to 150,000 attempts failed in three runs, and the last lag ended 5 to 15 s after the loss instead of 25 to 40.
+
+| Option | Result, in one run each |
+| --- | --- |
+| The base delay is reset once, when the copies end | 560,000 failed attempts. The writers were apart by then. |
+| No base delay is ever learned | No better, and a link whose delay has really grown would stay at the smallest window. |
+| A member is delayed beside the lower median instead of the upper one, so that two saturated links of four count | No clear difference in three runs |
+
+Copies that fill a link by themselves now leave its reads a quarter of their former windows. That takes a link far below 1 Gbit/s, since the copies are paced.
+
 ## Cost
 
 While links are saturated, the writes of a leader wait for the other senders, and can time out. Before, they passed after 2 s and made the reads of everyone fail instead. A third of 40 workers was paused for 8 s at 87% of the links:
@@ -74,4 +90,4 @@ Writers whose clocks differ by more than the timeout are aligned by that wait to
 
 ## Tests
 
-`link_overloads.rs` has a test for each change, and one with its seeded bug.
+`link_overloads.rs` has a test for each of the three changes, and one with its seeded bug.

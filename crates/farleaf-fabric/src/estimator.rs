@@ -78,6 +78,12 @@ impl LinkEstimator {
         self.window.get()
     }
 
+    pub(crate) fn reset_base_delay(&self) {
+        let mut window = self.window.get();
+        window.reset_base_delay();
+        self.window.set(window);
+    }
+
     /// Adds an answered frame to the totals.
     pub(crate) fn count_frame(&self, byte_count: usize, send_wait: Duration, round_trip: Duration) {
         let mut totals = self.totals.get();

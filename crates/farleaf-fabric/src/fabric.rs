@@ -227,6 +227,11 @@ impl Fabric {
         self.shared.peak_round_trip.get_value(self.get_time())
     }
 
+    /// Has the read windows of all links forget the delay that they have taken for constant, since it may be a queue.
+    pub fn reset_base_delays(&self) {
+        self.estimators.borrow().values().for_each(|it| it.reset_base_delay());
+    }
+
     /// Returns the number of the last frame that has left on any link. The frames count from 1.
     #[inline]
     pub fn get_last_frame_number(&self) -> u64 {

@@ -66,6 +66,11 @@ impl ReadWindow {
         }
     }
 
+    /// Forgets the base delay. It is learned again if it is real.
+    pub(crate) fn reset_base_delay(&mut self) {
+        self.base_delay = Duration::ZERO;
+    }
+
     /// Returns the queueing delay from which a frame is late.
     fn get_late_delay(&self) -> Duration {
         TARGET_DELAY.max(self.base_delay + MIN_BASE_MARGIN + self.base_delay / BASE_MARGIN_DIVISOR)

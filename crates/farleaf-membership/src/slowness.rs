@@ -260,6 +260,10 @@ pub(super) async fn watch_for_slow_members(
                 verdicts.renew_verdict(member, fabric.get_time());
             }
             scores.measure_round_trips(lease, &links).await;
+            // The read windows would take the queues of the copies for base delays, and keep them filled afterwards.
+            if !fabric.has_bug(SeededBug("keep-delay-of-copies")) {
+                fabric.reset_base_delays();
+            }
             continue;
         }
         scores.take_sample(lease, &links, &delayed).await;

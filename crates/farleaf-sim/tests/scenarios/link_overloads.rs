@@ -113,3 +113,40 @@ fn those_writers_stay_apart_without_a_strict_merge() {
         measure_scans_of_distant_writers(Some(SeededBug("skip-strict-merge"))) > MAX_SCAN_BYTES
     );
 }
+
+/// Kills one of three zones. Returns the sum of the read windows of all workers for the remaining servers, 6 s later,
+/// while the copies alone still fill their links.
+fn measure_windows_during_copies(seeded_bug: Option<SeededBug>) -> u64 {
+    let mut options = create_options(2048, seeded_bug);
+    (options.server_count, options.zone_count, options.fleet.entry_count) = (6, 3, 8_000_000);
+    options.link_speed.bytes_per_second = 10_000_000;
+    let (mut cluster, runner) = start_fleet(&options);
+    runner.start_step(&mut cluster, RATE, [Duration::ZERO, 9 * SECOND]);
+    cluster.run_for(SECOND);
+    let victims: Vec<_> = cluster.get_servers().into_iter().step_by(3).collect();
+    victims.iter().for_each(|&server| cluster.network.kill_server(server));
+    cluster.run_for(5 * SECOND);
+    let counters = runner.measure_period(&mut cluster, SECOND);
+    assert!(counters.traffic[&Purpose::Copy].wire_bytes > 0, "the copies have ended");
+    let fabrics = runner.get_hosts().iter().map(|&host| cluster.network.get_fabric(host));
+    let links = fabrics.flat_map(|fabric| fabric.list_link_statistics());
+    let links = links.filter(|(address, _)| victims.iter().all(|it| it.get_address() != *address));
+    let window_bytes = links.map(|(_, it)| it.window_bytes).sum();
+    verify_entries(cluster, runner);
+    eprintln!("bytes of the windows: {window_bytes}");
+    window_bytes
+}
+
+/// Half of the initial windows of 40 workers for 4 servers.
+const MAX_WINDOW_BYTES: u64 = 40 * 4 * (32 << 10);
+
+#[test]
+fn the_read_windows_do_not_grow_into_the_queues_of_copies() {
+    assert!(measure_windows_during_copies(None) < MAX_WINDOW_BYTES);
+}
+
+#[test]
+fn those_windows_grow_if_they_take_the_queues_for_base_delays() {
+    let seeded_bug = Some(SeededBug("keep-delay-of-copies"));
+    assert!(measure_windows_during_copies(seeded_bug) > MAX_WINDOW_BYTES);
+}
