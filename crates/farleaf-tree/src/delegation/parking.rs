@@ -1,6 +1,8 @@
 //! The writes that wait for an echo, as [`write_order`](crate::write_order) requires.
 //!
-//! Later writes to the same key wait behind them. Each of those would otherwise need another echo.
+//! Later writes to the same key wait behind them, and so do all writes to the bucket of a key that is present. Each of those
+//! would otherwise need another echo. An insert does not depend on the stamp of its bucket, so it blocks no other key
+//! (journal/largest-range.md).
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -23,6 +25,8 @@ struct ParkedWrite {
     /// A remote write waits for an echo that is later than this.
     stamp: u64,
     parked_at: Timestamp,
+    /// Whether its key had a value.
+    is_present: bool,
 }
 
 pub(crate) struct ParkedWrites {
@@ -38,20 +42,22 @@ impl ParkedWrites {
         Self { responder, order, queues: RefCell::default(), slow_puts: SlowPuts::default() }
     }
 
-    /// Returns whether a write to a key of `bucket` is waiting.
+    /// Returns whether a write to `key`, which is in `bucket`, must wait behind a parked one.
     #[inline]
-    pub(crate) fn is_blocked(&self, bucket: usize) -> bool {
+    pub(crate) fn is_blocked(&self, bucket: usize, key: &[u8]) -> bool {
         let queues = self.queues.borrow();
-        !queues.is_empty() && queues.contains_key(&bucket)
+        let is_blocking = |it: &ParkedWrite| it.is_present || it.operation.get_key() == key;
+        !queues.is_empty() && queues.get(&bucket).is_some_and(|it| it.iter().any(is_blocking))
     }
 
-    /// Parks `operation`. `stamp` must cover every write that has been applied or parked. If
-    /// `may_be_superseded`, it is an overwrite of a key that others have written since its echo.
+    /// Parks `operation`. `stamp` must cover every write that has been applied or parked. `is_present` is whether its
+    /// key has a value. If `may_be_superseded`, it is an overwrite of a key that others have written since its echo.
     pub(crate) fn park_write(
         &self,
         bucket: usize,
         operation: Operation,
         stamp: u64,
+        is_present: bool,
         may_be_superseded: bool,
     ) {
         debug_assert!(operation.get_stamp() <= stamp && stamp <= self.order.get_stamp());
@@ -66,7 +72,8 @@ impl ParkedWrites {
         if operation.get_slow_delay().is_some_and(is_outlier) {
             return self.responder.decline_operation(operation, Redirect::Retry);
         }
-        let parked = ParkedWrite { operation, stamp, parked_at: self.responder.fabric.get_time() };
+        let parked_at = self.responder.fabric.get_time();
+        let parked = ParkedWrite { operation, stamp, parked_at, is_present };
         self.queues.borrow_mut().entry(bucket).or_default().push_back(parked);
     }
 

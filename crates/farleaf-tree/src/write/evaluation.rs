@@ -41,8 +41,8 @@ pub(super) struct LeafChanges {
 /// The operations that leave a batch, and those that join it.
 #[derive(Default)]
 pub(super) struct Regrouping {
-    /// The index of each write that must wait, its bucket, and whether another may supersede it.
-    parked: Vec<(usize, usize, bool)>,
+    /// The index of each write that must wait, its bucket, whether its key is present, and whether another may supersede it.
+    parked: Vec<(usize, usize, bool, bool)>,
     /// The puts that join the commit without an edit of their own.
     superseded: Vec<Operation>,
     /// The stamp of the write order before the evaluation.
@@ -249,11 +249,12 @@ impl BatchCommitter {
         let discard_value =
             || reference.iter().flatten().for_each(|it| self.structure.overflow.discard_value(it));
         // A write whose condition fails is a read. The echo of a slow sender may never be current.
-        if (!is_current || (!operation.was_parked.get() && self.parked.is_blocked(bucket)))
+        if (!is_current
+            || (!operation.was_parked.get() && self.parked.is_blocked(bucket, write.key)))
             && (effect.is_applied() || operation.get_slow_delay().is_none())
         {
             let may_be_superseded = self.defer_write(guard, operation) && stored.is_some();
-            evaluation.regrouping.parked.push((index, bucket, may_be_superseded));
+            evaluation.regrouping.parked.push((index, bucket, stored.is_some(), may_be_superseded));
             return discard_value();
         } else if let Some((remote, value)) = remote.zip(current)
             && write.return_previous
@@ -355,8 +356,10 @@ impl BatchCommitter {
         for (index, operation) in std::mem::take(operations).into_iter().enumerate() {
             match parked.next_if(|next| next.0 == index) {
                 None => operations.push(operation),
-                Some((_, bucket, may_be_superseded)) if operation.set_may_apply(self, false) => {
-                    self.parked.park_write(bucket, operation, stamp, may_be_superseded);
+                Some((_, bucket, is_present, may_be_superseded))
+                    if operation.set_may_apply(self, false) =>
+                {
+                    self.parked.park_write(bucket, operation, stamp, is_present, may_be_superseded);
                 }
                 Some(_) => {}
             }
