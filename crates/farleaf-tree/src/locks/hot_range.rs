@@ -20,6 +20,8 @@ use crate::request::Bytes;
 pub(crate) struct HotRange {
     /// The leaf that the others were split off.
     pub(crate) tail: Pointer,
+    /// The tail that it had before a relocation.
+    pub(crate) former_tail: Cell<Option<Pointer>>,
     /// The local and the remote operations since the load was last balanced.
     pub(crate) operation_counts: Cell<[u32; 2]>,
     /// Its tail has split, or it has lasted since the load was last balanced. Any other range may be a leaf
@@ -41,6 +43,7 @@ impl HotRange {
     pub(crate) fn new(tail: Pointer) -> Rc<Self> {
         Rc::new(Self {
             tail,
+            former_tail: Cell::default(),
             operation_counts: Cell::default(),
             is_established: Cell::default(),
             successor: Cell::default(),

@@ -13,7 +13,7 @@ use futures::future::join_all;
 
 use crate::format::node::{Node, ROOT};
 use crate::format::split::SplitHint;
-use crate::locks::NodeLockState;
+use crate::locks::{Guard, HotRange, NodeLockState};
 use crate::request::Bytes;
 use crate::structure::Structure;
 
@@ -62,8 +62,38 @@ async fn relocate_leaf(structure: &Rc<Structure>, pointer: Pointer, check_count:
     if structure.commit_node(&mut guard, &hint, Priority::Growth, Default::default()).await.is_ok()
     {
         structure.fabric.count_event("leaf_relocated");
-        // The load of the empty rest would count beside that of the new leaf, and cause its handoff.
-        guard.get_state().hot_range.take();
+        move_range(structure, &guard);
+    }
+}
+
+/// Makes the leaf that has just taken the entries of `guard` the tail of its hot range. A new range would lack the
+/// density of the run and the positions of its writers, so its first splits would leave no room for late inserts.
+fn move_range(structure: &Structure, guard: &Guard) {
+    let (rest, locks) = (guard.get_state(), &structure.locks);
+    // The load of the empty rest would count beside that of the new leaf, and cause its handoff.
+    let Some(old_range) = rest.hot_range.take() else { return };
+    let Some(tail) = guard.node.left.and_then(|left| locks.find_state(left.pointer)) else {
+        return;
+    };
+    let range = HotRange::new(tail.pointer);
+    range.former_tail.set(Some(rest.pointer));
+    range.operation_counts.set(old_range.operation_counts.get());
+    range.is_established.set(old_range.is_established.get());
+    range.successor.set(old_range.successor.get());
+    range.meter.swap(&old_range.meter);
+    range.lag.swap(&old_range.lag);
+    range.merge.swap(&old_range.merge);
+    // Its nodes may be on the avoided member, so only the density of the plan continues.
+    if let Some(forecast) = structure.take_forecast(rest.pointer) {
+        range.meter.borrow_mut().inherited = Some(Box::new(forecast));
+    }
+    tail.locked_at.set(rest.locked_at.get());
+    tail.was_handed_over.set(rest.was_handed_over.get());
+    for leaf in locks.list_held_leaves() {
+        let mut leaf_range = leaf.hot_range.borrow_mut();
+        if leaf_range.as_ref().is_some_and(|it| Rc::ptr_eq(it, &old_range)) {
+            *leaf_range = Some(range.clone());
+        }
     }
 }
 

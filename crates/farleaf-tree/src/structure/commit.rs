@@ -54,8 +54,8 @@ impl Structure {
         priority: Priority,
         overflow: OverflowChanges,
     ) -> Result<(), NoWritableNode> {
-        // The keys of this change have no stamps.
-        if !self.fabric.has_bug(SeededBug("bulk-change-keeps-history")) {
+        // The keys of this change have no stamps. A cut at a given fence changes no key.
+        if hint.fence.is_none() && !self.fabric.has_bug(SeededBug("bulk-change-keeps-history")) {
             guard.get_state().history.set(self.locks.order.start_history());
         }
         let (prerequisite, should_cancel) = (None, &|| false);

@@ -121,6 +121,8 @@ impl Forecaster {
         demand: NodeDemand<'_>,
     ) -> Option<PlannedSplit> {
         let fences = self.update_plan(range, tail)?;
+        // All writers of the range wait for these claims and locks, which take several round trips.
+        let _suspension = self.fabric.suspend_pace();
         let claims = self.wait_for_extents(range.tail, fences.len());
         demand.run_until_cancelled(&self.fabric, claims).await?;
         let (mut split, locks) = self.advance_plan(range, tail, &fences)?;
@@ -311,6 +313,15 @@ impl Forecaster {
             }
             !is_ended || run.claim_count > 0
         });
+    }
+
+    /// Ends the plan of `tail`, and returns its forecast.
+    pub(super) fn take_forecast(&self, tail: Pointer) -> Option<Forecast> {
+        let mut runs = self.runs.borrow_mut();
+        let run = runs.get_mut(&tail)?;
+        let forecast = run.plan.as_ref()?.create_forecast();
+        self.end_plan(run);
+        forecast
     }
 
     /// Frees all planned nodes, because nodes are scarce or the session is closing.

@@ -31,6 +31,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use farleaf_pool::Allocator;
+use farleaf_pool::layout::Pointer;
 
 pub(crate) use self::acquire::BlockedNode;
 pub(crate) use self::commit::Change;
@@ -42,6 +43,7 @@ pub(crate) use self::publication::{EncodedCommit, PostedCommit};
 use self::split::Splitter;
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
+use crate::format::forecast::Forecast;
 use crate::locks::{LockTable, LockWaiter};
 use crate::routes::Routes;
 
@@ -88,6 +90,11 @@ impl Structure {
             waiter,
             allocator,
         })
+    }
+
+    /// Ends the plan of `tail`, and returns its forecast.
+    pub(crate) fn take_forecast(&self, tail: Pointer) -> Option<Forecast> {
+        self.splitter.forecaster.take_forecast(tail)
     }
 
     /// Frees the nodes that are claimed for future leaves. The session is closing.
