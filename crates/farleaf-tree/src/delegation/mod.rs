@@ -37,5 +37,6 @@ pub(crate) use self::progress::ProgressReporter;
 pub(crate) use self::proxy::ProxySelector;
 pub(crate) use self::responder::{RemoteRequest, Responder};
 pub(crate) use self::revocation::HolderMonitor;
+pub(crate) use self::sending::MAX_DECLINE_TIME;
 pub(crate) use self::superseding::is_overwrite;
 pub(crate) use self::withheld::WithheldWrites;

@@ -34,6 +34,8 @@ struct Client {
     status: WorkerStatus,
     active_at: Timestamp,
     previous_put: PreviousPut,
+    /// When an answer last named a successor, that successor and its range.
+    named_successor: Option<(Timestamp, (LeaseId, Span))>,
 }
 
 pub(crate) struct Responder {
@@ -180,8 +182,15 @@ impl Responder {
             requested_tick,
             answer_index: Cell::default(),
         };
-        let (request_count, status, active_at, previous_put) = Default::default();
-        Client { sender: Rc::new(sender), request_count, status, active_at, previous_put }
+        let (request_count, status, active_at, previous_put, named_successor) = Default::default();
+        Client {
+            sender: Rc::new(sender),
+            request_count,
+            status,
+            active_at,
+            previous_put,
+            named_successor,
+        }
     }
 
     async fn watch_senders(self: Rc<Self>) {
@@ -258,7 +267,29 @@ impl Responder {
 
     /// Returns a remote operation to its sender.
     pub(crate) fn decline_operation(&self, operation: Operation, redirect: Redirect) {
+        let redirect = match (operation.get_remote(), redirect) {
+            (Some(remote), Redirect::Successor(successor))
+                if !self.record_successor(&remote.sender, &successor) =>
+            {
+                Redirect::Retry
+            }
+            (_, redirect) => redirect,
+        };
         self.deliver_result(operation, OperationResult::Declined(redirect));
+    }
+
+    /// Returns whether an answer must name `successor` to `sender`. Only the first of one instant does, and the retries
+    /// of the others follow its hint. A name takes about 50 bytes, so a whole window of them would pass the ring in many rounds.
+    fn record_successor(&self, sender: &Sender, successor: &(LeaseId, Span)) -> bool {
+        let (mut clients, now) = (self.clients.borrow_mut(), self.fabric.get_time());
+        let client = clients[sender.slot as usize].as_mut();
+        let Some(client) = client.filter(|it| it.sender.lease == sender.lease) else { return true };
+        let is_named =
+            client.named_successor.as_ref().is_some_and(|it| it.0 == now && it.1 == *successor);
+        if !is_named {
+            client.named_successor = Some((now, successor.clone()));
+        }
+        !is_named
     }
 
     /// Tells `sender` that this worker has the leaves of `span`.

@@ -17,7 +17,7 @@ use crate::pending::RequestId;
 use crate::request::Bytes;
 
 /// The writes that move to a successor wait for at most this long for the answers of its predecessor.
-const MAX_DECLINE_TIME: Duration = Duration::from_millis(500);
+pub(crate) const MAX_DECLINE_TIME: Duration = Duration::from_millis(500);
 
 impl Delegator {
     /// Sends a new write straight from its request, or withholds it.

@@ -5,10 +5,9 @@ use std::cell::Cell;
 use farleaf_fabric::Notify;
 
 /// A further commit of a node starts while it has fewer unpublished ones than this. Each costs frames, and a
-/// failure leaves the outcome of its writes unknown.
+/// failure leaves the outcome of its writes unknown. The new nodes of more commits would also precede the last steps of the
+/// first on the links, so that a whole backlog would be read, encoded and written in turn (journal/largest-range.md).
 const MAX_UNPUBLISHED_COUNT: u16 = 2;
-/// The same after a commit of the largest size. A longer round trip then needs more of those at the same rate.
-const MAX_FULL_COUNT: u16 = 8;
 
 /// A write that the commits of one node post in the order of their encoding.
 #[derive(Clone, Copy)]
@@ -49,10 +48,9 @@ impl CommitOrder {
         self.step_posted.wait_until(|| self.count_unpublished() == 0).await;
     }
 
-    /// Waits until a further commit may start. `is_full` is whether the size of the last one has cut its queue.
-    pub(crate) async fn wait_for_room(&self, is_full: bool) {
-        let max_count = if is_full { MAX_FULL_COUNT } else { MAX_UNPUBLISHED_COUNT };
-        self.step_posted.wait_until(|| self.count_unpublished() < max_count).await;
+    /// Waits until a further commit may start.
+    pub(crate) async fn wait_for_room(&self) {
+        self.step_posted.wait_until(|| self.count_unpublished() < MAX_UNPUBLISHED_COUNT).await;
     }
 
     /// Records that the next commit has posted `step`.

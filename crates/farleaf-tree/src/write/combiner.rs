@@ -245,7 +245,7 @@ impl Combiner {
         let posted = match committer.encode_batch(&mut guard, batch, staging, turn.taken_at).await {
             Ok((answers, Some(commit))) if turn.may_overlap && commit.may_overlap() => {
                 let end_turn = async {
-                    state.commits.wait_for_room(turn.cycle.is_none()).await;
+                    state.commits.wait_for_room().await;
                     drop(guard);
                     self.end_turn(state.clone(), Some(turn));
                 };
@@ -284,8 +284,7 @@ impl Combiner {
             let admitted_count = self.count_admitted(&operations[..reachable_count]);
             postponement.record_commit(&operations[admitted_count..], order, now);
             let cycle = (admitted_count == operations.len()).then(|| self.cycle_count.get());
-            let may_overlap = operations.len() >= MIN_OVERLAPPING_COUNT
-                && (cycle.is_none() || later.is_empty() || !watermark.is_active());
+            let may_overlap = operations.len() >= MIN_OVERLAPPING_COUNT;
             if cycle.is_none() {
                 later.splice(..0, operations.drain(admitted_count..));
             }

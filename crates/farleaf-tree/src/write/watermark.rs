@@ -23,7 +23,7 @@ use rustc_hash::FxHashSet;
 
 use super::queues::LeafQueues;
 use crate::admission::MIN_CONTENDING_WORKERS;
-use crate::delegation::Responder;
+use crate::delegation::{MAX_DECLINE_TIME, Responder};
 use crate::format::forecast::Forecast;
 use crate::key::get_coordinate;
 use crate::locks::{
@@ -160,13 +160,19 @@ impl Watermark {
             return false;
         }
         // The senders of a predecessor that has failed find the new holder one by one. Those of a new epoch know it.
-        let may_lack_senders = !state.was_handed_over.get()
+        // After a handoff, a sender with a backlog arrives only once the predecessor has declined its window.
+        let awaits_declines = state.was_handed_over.get() && responder.has_any_backlog();
+        let deadline = state.locked_at.get() + MAX_ARRIVAL_TIME;
+        let has_time = match awaits_declines {
+            true => now < deadline + MAX_DECLINE_TIME,
+            false => now < deadline && !responder.session.is_overdue(state.locked_at.get()),
+        };
+        let may_lack_senders = (!state.was_handed_over.get() || awaits_declines)
             && !is_resuming
             && responder.session.directory.get_live_count() >= MIN_CONTENDING_WORKERS;
         (missing_count > slots.len() / OUTLIER_DIVISOR
             || (may_lack_senders && is_sparse(forecast, operations)))
-            && now < state.locked_at.get() + MAX_ARRIVAL_TIME
-            && !responder.session.is_overdue(state.locked_at.get())
+            && has_time
             && !responder.fabric.has_bug(SeededBug("commit-before-echoes"))
     }
 
@@ -203,12 +209,6 @@ impl Watermark {
         }
         self.postponed_tick = order.advance_tick();
         operations.split_off(count)
-    }
-
-    /// Returns whether the queue merges backlogs. Its next commit then waits for writes that follow the answers.
-    #[inline]
-    pub(super) fn is_active(&self) -> bool {
-        self.local_room.is_some()
     }
 
     /// Returns whether the queue takes a further write of this worker, and counts it if so. Without that window
