@@ -30,6 +30,7 @@ mod lagging_writers;
 mod large_capacity;
 mod large_fleet;
 mod large_value_tail;
+mod largest_range;
 mod late_holders;
 mod late_writes;
 mod limits;

@@ -56,7 +56,7 @@ fn the_backlog_of_a_holder_with_a_quarter_of_the_processor_follows_its_range() {
     });
     RequiredEvent::new("withheld_writes_moved").observe_network(&cluster.network);
     assert!(
-        summary.failed_count == 0 && summary.timeline[8].count as f64 >= RATE,
+        summary.failed_count == 0 && is_prompt_from(&summary, 8),
         "{}",
         format_report(&summary)
     );

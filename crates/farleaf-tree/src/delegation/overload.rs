@@ -2,7 +2,8 @@
 //!
 //! Machines differ in their processors and their links, and no worker can measure what a range would cost elsewhere. So a
 //! holder that cannot keep up tries one of the senders with the shortest round trips and the least work. That one keeps
-//! the range for long if it does no better (journal/overloaded-holders.md).
+//! the range for long if it does no better (journal/overloaded-holders.md). A holder that is only busy keeps its range, since
+//! the backlog of a move would need the headroom that it lacks (journal/largest-range.md).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,8 +14,8 @@ use crate::message::WorkerStatus;
 
 /// A holder cannot keep up if the excess latency of its median sender has not fallen in this many intervals.
 const EXCESS_INTERVAL_COUNT: usize = 3;
-/// One that keeps up must have been busy or distant for this many.
-const STRAINED_INTERVAL_COUNT: u32 = 8;
+/// One that keeps up must have been distant for this many.
+const DISTANT_INTERVAL_COUNT: u32 = 8;
 /// A holder is busy above this share of its time. The rest includes the work of its application.
 const BUSY_PERCENT: u8 = 40;
 /// One worker has clearly less work than another if it has at most this share of that.
@@ -37,16 +38,14 @@ pub(super) enum Overload {
     Behind,
     /// Its links are much slower than theirs.
     Distant,
-    /// It has little headroom, and the workers differ so much that another would probably have more.
-    Busy,
 }
 
 #[derive(Default)]
 pub(super) struct OverloadDetector {
     /// Those of the median sender in the last intervals.
     excess_latencies: VecDeque<Duration>,
-    /// The successive intervals in which the holder has been busy or distant.
-    strained_count: u32,
+    /// The successive intervals in which the holder has been distant.
+    distant_count: u32,
     /// A decaying maximum of the rate that it has served while it kept up.
     prompt_rate: f32,
     /// A decaying minimum of its work per served operation in those intervals.
@@ -57,7 +56,7 @@ pub(super) struct OverloadDetector {
     recent_rate: f32,
 }
 
-fn find_median<T: Ord + Default>(values: impl Iterator<Item = T>) -> T {
+pub(super) fn find_median<T: Ord + Default>(values: impl Iterator<Item = T>) -> T {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
     let middle = values.len() / 2;
@@ -70,6 +69,11 @@ fn has_less_work(work_percent: u8, other_percent: u8) -> bool {
 
 fn is_distant(round_trip: Duration, median_round_trip: Duration) -> bool {
     round_trip > median_round_trip.mul_f32(ROUND_TRIP_FACTOR) + ROUND_TRIP_MARGIN
+}
+
+/// Returns whether `round_trip` is much longer than that of the median one of `senders`.
+pub(super) fn is_distant_from(round_trip: Duration, senders: &[WorkerStatus]) -> bool {
+    is_distant(round_trip, find_median(senders.iter().map(|it| it.round_trip)))
 }
 
 /// Removes those of `workers` whose links are much slower than those of the others.
@@ -85,12 +89,13 @@ impl OverloadDetector {
     }
 
     /// Adds one interval, in which `holder` has served `latest_rate`. Returns the overload of `holder`, if it has one, and the indexes of its possible successors
-    /// among `senders`.
+    /// among `senders`. `has_delayed_home` is whether the link that carries its mailbox has been delayed for long.
     pub(super) fn detect_overload(
         &mut self,
         holder: WorkerStatus,
         latest_rate: f32,
         senders: &[WorkerStatus],
+        has_delayed_home: bool,
     ) -> Option<(Overload, Vec<usize>)> {
         senders.first()?;
         let (latencies, excess_latency) =
@@ -125,10 +130,13 @@ impl OverloadDetector {
             && has_less_work(median_percent, holder.work_percent);
         // Replies wait for a busy worker.
         let is_distant = !is_busy && is_distant(holder.round_trip, median_round_trip);
-        // Otherwise the cause is a memory server or the load of all workers, which a successor would have too.
-        self.strained_count = if is_busy || is_distant { self.strained_count + 1 } else { 0 };
-        (self.strained_count >= if is_behind { 1 } else { STRAINED_INTERVAL_COUNT })
-            .then_some(())?;
+        self.distant_count = if is_distant { self.distant_count + 1 } else { 0 };
+        // Otherwise the cause is another memory server or the load of all workers, which a successor would have too.
+        let overload = if is_behind && (is_busy || is_distant || has_delayed_home) {
+            Overload::Behind
+        } else {
+            (self.distant_count >= DISTANT_INTERVAL_COUNT).then_some(Overload::Distant)?
+        };
 
         let mut indexes = Vec::from_iter(0..senders.len());
         indexes.retain(|&index| senders[index].round_trip <= median_round_trip);
@@ -142,13 +150,10 @@ impl OverloadDetector {
             || (indexes.len() > 1 && get_cost(successor) < median_cost.mul_f32(WORK_FACTOR));
         // On equal machines a move would only cost time.
         let may_gain = is_distant
+            || has_delayed_home
             || do_workers_differ
-            || (is_behind && (has_slowed_down || excess_latency >= MAX_EXCESS_LATENCY));
-        let overload = match (is_behind, is_distant) {
-            (true, _) => Overload::Behind,
-            (false, true) => Overload::Distant,
-            (false, false) => Overload::Busy,
-        };
+            || has_slowed_down
+            || excess_latency >= MAX_EXCESS_LATENCY;
         may_gain.then_some((overload, indexes))
     }
 }
