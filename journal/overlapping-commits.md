@@ -26,7 +26,7 @@ One tail still saturates at 2.3 to 2.4M inserts/s there, since that limit is the
 ## Mistakes
 
 - **Four overlapping commits slowed the recovery of a saturated holder.** Each commit costs frames, and a backlog that had drained in 4 s did not drain in 6. Two commits suffice for the two steps.
-- **A tail that merges backlogs gains nothing.** Its next commit needs the writes that follow the answers, so an overlap only committed small remainders. It now overlaps only if the size of a commit has cut the batch.
+- **A tail that merges backlogs gains nothing.** Its next commit needs the writes that follow the answers, so an overlap only committed small remainders. It then overlapped only if the size of a commit had cut the batch, until [a larger backlog](largest-range.md) showed a gain.
 - **Small commits overlapped too.** With four repeatedly paused holders of slow tails, the longest insert then took 2.3 s, against 1.8 s without any overlap. We did not trace why. A commit now
   needs 16 operations to overlap, with which that test passes. The figures above are from before that rule.
 

@@ -27,7 +27,7 @@ with a low product of both, in three cases.
 | --- | --- |
 | It is behind, and that has not improved in three intervals. It must be distant, or its work per operation has risen, or the senders differ, or they wait 0.8 s too long. | Only if it has once kept up, or after 200 intervals |
 | It has been distant for eight. | Only for a small range, since a large one lengthens the round trips of any holder |
-| It has been busy for eight, and the senders differ by a quarter. | Never |
+| It has been busy for eight, and the senders differ by a quarter. This case has been [removed](largest-range.md). | Never |
 
 The general balancer no longer chooses distant workers. In the simulator, with 64 workers and a holder that is 72% busy at 400,000 inserts per second, no write failed in these runs. They predate the wait of eight intervals, and the conditions of the first case.
 
@@ -48,7 +48,7 @@ With processors between 65% and 135% of the mean and no fault, the range moved o
 
 ## Long round trips
 
-With 60 ms on all links, a holder committed 220,000 inserts per second at a quarter of a core: each step took two round trips, a commit has 256 leaves, and two overlapped. Up to eight commits of that size now overlap.
+With 60 ms on all links, a holder committed 220,000 inserts per second at a quarter of a core: each step took two round trips, a commit has 256 leaves, and two overlapped. Up to eight commits of that size then overlapped, which was [later undone](largest-range.md).
 The next limit was that on running writes, which now grows with the round trip too.
 
 A window shrank to its minimum if only the holder was distant, since its target was a multiple of the round trip of the sender. The sender now takes the delay from the report that it reads anyway.
