@@ -129,7 +129,7 @@ fn a_lost_suffix_is_detected_or_rolled_forward() {
     }
 }
 
-/// With 64 nodes per shard and 8 shards at a time, this took over a second.
+/// The nodes are in few shards, so a limit for each shard would leave most of them waiting.
 #[test]
 fn thousands_of_interrupted_commits_are_rolled_forward_within_80_round_trips() {
     const LEAF_COUNT: u64 = 12_000;
