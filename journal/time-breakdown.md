@@ -172,6 +172,11 @@ The eight remaining machines carried up to 4.6 GB/s. An earlier pool of `55b4b4f
 
 In the test on seven machines, the syncs of one disk took about 1 s during the load, and the pool evicted its server.
 
+## After the changes to the largest range and to overloads
+
+The [largest range](largest-range.md) moves less and drains faster, [saturated links](link-overloads.md) start the merge of backlogs, and [full links](bug-full-links-end-leases.md) end no lease. Only the full size can show whether 15M now holds with the
+redo log, whether 16M on 12 memory machines still collapses, and what the loss of a zone costs. So we repeat those runs.
+
 ## What stands in the way
 
 - **Throughput:** 22M is 2.5 times below the limit of 55M. An operation takes 390 bytes instead of 220, and the links are about two thirds full at that rate. Once they are full, reads take two to four times the bytes, so the overload sustains itself.
