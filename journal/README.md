@@ -46,9 +46,11 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The image: a log ring and shadow-paged checkpoints in one file](image-file.md)
 - [Measuring `Client` and RESP on shared cores](interfaces.md)
 - [200 compute servers, 3 billion entries and 1,000 machines](large-clusters.md)
+- [The largest range falls behind, and stays there](largest-range.md)
 - [A commit whose cost does not depend on lateness](late-commits.md)
 - [A write that has returned never overwrites a later one](late-writes.md)
 - [Layers in place of one type](layers.md)
+- [An overload of the links that ends](link-overloads.md)
 - [The cost of the load generator](load-generator.md)
 - [Locking ahead of ascending writes](lock-lookahead.md)
 - [Keeping workers in step](lockstep.md)
@@ -125,16 +127,13 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A write that has timed out in a connected client can still run](bug-client-timeout-below-server.md)
 - [Inserts of a closed loop take more round trips](bug-closed-loop-insert-latency.md)
 - [The 2 s bound on locks has conditions](bug-conditions-of-lock-bound.md)
-- [A leaf with a backlog never commits its highest keys](bug-high-key-in-backlog.md)
 - [A holder keeps an idle leaf locked for four times the pause of a sender](bug-idle-locks-after-paused-sender.md)
 - [Inserts wait for seconds while a member has 150 to 350 ms of delay](bug-inserts-with-slow-member.md)
 - [Writes to a shared key time out before a lag is detected](bug-lagging-worker-on-shared-key.md)
 - [An overloaded `serve` replies late on a busy host](bug-late-replies-on-busy-host.md)
 - [A worker that was paused under load does not catch up](bug-late-worker-never-catches-up.md)
 - [A healthy RESP test lost its lease once](bug-lease-lost-in-a-resp-test.md)
-- [Splits size their leaves by the first values](bug-leaves-sized-by-first-values.md)
 - [A write exceeded the 2 s bound after one cut](bug-lock-bound-after-one-cut.md)
-- [After a crash, keys with a long common prefix are unavailable for many seconds](bug-long-prefix-after-crash.md)
 - [A lookup just before a running range delete can take 62 round trips](bug-lookup-beside-range-delete.md)
 - [`recover` could lead to old values without an accepted loss](bug-old-data-after-recovery.md)
 - [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
@@ -143,8 +142,8 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Slow workers can hold all copy locks of a re-replication](bug-slow-copiers-hold-all-slots.md)
 - [A slow worker cannot change a hot key visibly](bug-slow-worker-on-hot-key.md)
 - [During a re-replication, lock words can name an ended lease for more than 2 s](bug-stale-locks-await-copies.md)
+- [A stall of all memory servers ends every session](bug-stall-ends-sessions.md)
 - [A throttled memory server was not always named within 10 s](bug-throttled-server-not-named.md)
-- [A write above a steady ascending run is postponed until it times out](bug-write-above-steady-run.md)
 
 ## Other bugs
 
@@ -226,11 +225,14 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The settlement freed a large value that a former primary links](bug-former-primary-links-freed-value.md)
 - [An accepted loss can drop keys of a leaf that was being merged](bug-frozen-leaf-yields-to-old-split.md)
 - [Go-redis runs a pipeline twice on a shared connection](bug-full-duplex-pipeline-runs-twice.md)
+- [Leases expired behind full links](bug-full-links-end-leases.md)
+- [Waiters revoked holders whose links were full](bug-full-links-revoke-holders.md)
 - [Plain writes filled the log ring, which stopped lookups and evicted healthy servers](bug-full-ring-evicts-healthy-servers.md)
 - [After one stall, no batch on a shared key committed again](bug-group-commit-livelock.md)
 - [The client settings of the guide let writes run late or twice](bug-guide-settings-resend.md)
 - [Commands of a half-closed client time out while it reads replies](bug-half-closed-reader-times-out.md)
 - [Held replies of a few connections blocked a whole thread](bug-held-replies-block-thread.md)
+- [A leaf with a backlog never commits its highest keys](bug-high-key-in-backlog.md)
 - [Six orders of commands that the first rules of a repair missed](bug-holes-in-repair-rules.md)
 - [A distant reader never got a large value that was overwritten often](bug-hot-large-value-starves-reader.md)
 - [An idempotency key accepted another request](bug-idempotency-hash-collision.md)
@@ -250,10 +252,12 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The member that started last was evicted after a restart of the pool](bug-last-member-evicted-after-restart.md)
 - [One request corrupted a pool that had been restored from old images](bug-later-epoch-corrupts-restored-pool.md)
 - [An unsettled leaf that a later eviction makes uncertain loses its entries](bug-leaves-of-two-evictions-exclude-each-other.md)
+- [Splits size their leaves by the first values](bug-leaves-sized-by-first-values.md)
 - [A range delete deadlocked on its lock lists](bug-lock-list-deadlock.md)
 - [The control of the lockstep test passed by chance](bug-lockstep-control.md)
 - [A long list of lost ranges kept processes from joining](bug-long-loss-record-blocks-joins.md)
 - [Commands of a long pipeline got only a part of their timeout](bug-long-pipeline-times-out.md)
+- [After a crash, keys with a long common prefix are unavailable for many seconds](bug-long-prefix-after-crash.md)
 - [Fault tests that were deleted, loosened or missing](bug-loosened-fault-tests.md)
 - [The list of lost ranges could be skipped or destroyed](bug-loss-list-without-room.md)
 - [Phpredis reported a lost key as absent](bug-lost-key-reads-as-absent-in-phpredis.md)
@@ -295,6 +299,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Commit marks stalled reads and writes after a failover](bug-reads-wait-for-stale-marks.md)
 - [A stopped memory server that could not save answered `/ready` with 200](bug-ready-after-failed-save.md)
 - [`/ready` permitted a restart while a zone was lost](bug-ready-during-outage.md)
+- [`recover` ended at the first pause](bug-recover-ends-at-a-pause.md)
 - [`recover --force` failed without a free extent](bug-recover-without-room.md)
 - [`recover` discards leaves that may be correct](bug-recovery-discards-unproven-leaves.md)
 - [`recover` left shards without a backup although all backups fit](bug-recovery-leaves-shards-without-backup.md)
@@ -327,6 +332,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The dump of a full pool with mixed value sizes did not fit](bug-restore-of-mixed-sizes.md)
 - [`restore` loaded a file that it had not verified](bug-restore-of-unverified-file.md)
 - [A new pool served clients while `restore` verified its file](bug-restore-serves-empty-pool.md)
+- [`restore` with many threads timed out on a slow disk](bug-restore-times-out-on-slow-disk.md)
 - [A pool without a reserve gave up the copies on a returning server](bug-returning-server-reset.md)
 - [The return of a server stopped a pool that had every write](bug-returning-server-stops-pool.md)
 - [The rollback of a crashed worker delayed unrelated writes during a re-replication](bug-rollback-copies-delay-writes.md)
@@ -361,6 +367,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [The tables of snapshots were outside their limit on memory](bug-snapshot-tables-exceed-limit.md)
 - [A socket that was accepted at shutdown could miss its close](bug-socket-accepted-at-shutdown.md)
 - [A sparse copy of an image was not allocated](bug-sparse-image-not-allocated.md)
+- [The benchmark judged least in an overload](bug-stale-answers-in-overload.md)
 - [A stale forecast sends lookups to the lock](bug-stale-forecast.md)
 - [Old answers were taken for new ones](bug-stale-mailbox-answers.md)
 - [The delayed cleanup of an aborted batch undid an acknowledged write](bug-stale-removal-of-an-intent.md)
@@ -404,5 +411,6 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Copies of old images on all members rolled the pool back](bug-used-image-loaded-again.md)
 - [Waiting operations of a few connections blocked a whole thread](bug-waiting-operations-block-reads.md)
 - [Waits for free nodes added up to a short timeout](bug-waits-for-nodes-add-up.md)
+- [A write above a steady ascending run is postponed until it times out](bug-write-above-steady-run.md)
 - [After a suspend, `serve` applies an abandoned write](bug-write-after-suspend.md)
 - [Wrong answers that the benchmark reported](bug-wrong-answers-of-benchmarks.md)

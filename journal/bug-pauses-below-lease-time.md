@@ -52,3 +52,5 @@ The bound is still missed after the later change that keeps the lock of a tail f
 
 The pool of that test was full from about 1.2 s into the pauses, which nobody had noticed: thousands of its inserts were refused. After an unrelated change one pause length took 2.26 s, and a trace showed that the locks were free after 1.26 s. The insert then waited, as designed, for other workers to return their unused nodes, and did not wait for a lock.
 The test now has a pool of four times the size, and requires that no insert finds it full. With that pool, 149 of the 150 lengths stay below 1.8 s, and one takes 4.7 s. Its locks were free after 1.25 s too, but one insert of the new holder then starved while that holder served the paused senders. We did not trace why. Which length fails changes with the code, so the expected failure searches all 150.
+
+Since the fixes of [starved writes](bug-write-above-steady-run.md) and of the [largest range](largest-range.md), no insert takes more than 1.3 s at any of the 150 lengths. We did not separate those changes. The test runs all lengths again, and is no longer an expected failure.

@@ -18,3 +18,8 @@ None of 44 runs failed afterwards, nor of 74 more that also compared the keys.
 **Cost.** If a member hangs for good during a recovery, the error comes 10 s later. A server that is silent for 1 s at the start still counts as missing.
 
 **Tests.** `a_recovery_outlasts_a_pause_of_its_process` and `a_recovery_waits_for_a_survivor_that_pauses` sweep the moment of the pause, and each catches a seeded bug. No test depends on the revocation.
+
+## Open
+
+An independent, model-run test of this fix paused `recover` for 2.5 s within its first 4 ms, and 7 of 40 runs failed with an unreachable server. No failure is repeated before the command has seen the pool. It also paused `restore` for 0.7 to 2.5 s,
+and 22 of 84 runs failed, mostly with a lost lease, since only a timeout is resumed. Both commands are safe to repeat. Neither case has a test.

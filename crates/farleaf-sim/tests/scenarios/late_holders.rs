@@ -238,17 +238,19 @@ fn measure_paused_workers_with_room(pause_ms: u64) -> Duration {
     longest
 }
 
-/// Each length takes seconds, so the search starts at the last one that failed (journal/bug-pauses-below-lease-time.md).
+/// Each length takes seconds, so several threads share them (journal/bug-pauses-below-lease-time.md).
 #[test]
-#[should_panic(expected = "known issue: paused workers delay an insert")]
 fn four_workers_delay_no_insert_of_another_for_2_s_whatever_the_length_of_their_pauses() {
-    for pause_ms in (214..250).chain(100..214) {
-        let longest = measure_paused_workers_with_room(pause_ms);
-        assert!(
-            longest < LOCK_RECOVERY_TIME,
-            "known issue: paused workers delay an insert for {longest:?} at {pause_ms} ms"
-        );
-    }
+    const THREAD_COUNT: usize = 6;
+    let check_pauses = |offset| {
+        for pause_ms in (100..250).skip(offset).step_by(THREAD_COUNT) {
+            let longest = measure_paused_workers_with_room(pause_ms);
+            assert!(longest < LOCK_RECOVERY_TIME, "an insert took {longest:?} at {pause_ms} ms");
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..THREAD_COUNT).for_each(|offset| _ = scope.spawn(move || check_pauses(offset)));
+    });
 }
 
 #[test]
