@@ -51,11 +51,31 @@ fn an_idle_leaf_is_unlocked_within_2_s() {
 
 /// See journal/bug-idle-locks-after-paused-sender.md.
 #[test]
-#[should_panic(expected = "known issue: an idle leaf stays locked after the pause of a sender")]
 fn an_idle_leaf_is_unlocked_within_2_s_after_a_sender_was_paused() {
     let idle_lock_time = measure_idle_lock_time(Duration::from_secs(3));
-    assert!(
-        idle_lock_time <= LOCK_RECOVERY_TIME,
-        "known issue: an idle leaf stays locked after the pause of a sender: idle_lock_time is {idle_lock_time:?}"
-    );
+    assert!(idle_lock_time <= LOCK_RECOVERY_TIME, "idle_lock_time is {idle_lock_time:?}");
+}
+
+/// The proxy of that sender locks the leaf, and must keep it until the echo and the retry have arrived.
+#[test]
+fn a_sender_with_600_ms_of_delay_writes_to_an_idle_leaf_with_one_retry() {
+    const WRITE_COUNT: u8 = 8;
+    let mut options = create_options(None, 4);
+    options.engine.timeout = Duration::from_secs(30);
+    let mut cluster = Cluster::new(1, options);
+    let workers = cluster.connect_workers(2);
+    run_load(&mut cluster, &workers, Duration::from_millis(200));
+    cluster.network.set_host_delay(workers[0], Duration::from_millis(600));
+    run_load(&mut cluster, &workers, Duration::from_secs(4));
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    let initial_count = cluster.network.get_event_count("write_parked");
+    for index in 0..WRITE_COUNT {
+        cluster.run_for(Duration::from_secs(5));
+        let tag = cluster.submit(workers[0], create_put(b"key", &[index]));
+        cluster.wait_for_completion(tag).result.unwrap();
+    }
+    let parked_count = cluster.network.get_event_count("write_parked") - initial_count;
+    assert_eq!(parked_count, u64::from(WRITE_COUNT));
+    cluster.network.set_host_delay(workers[0], Duration::ZERO);
+    cluster.finish();
 }

@@ -7,16 +7,22 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
+use farleaf_fabric::Timestamp;
 use farleaf_pool::layout::Pointer;
 
+use super::state::AwaitedRetry;
 use super::{LockTable, LockedNode, NodeLockState};
 use crate::format::node::ROOT;
+use crate::operation::Sender;
 use crate::request::Bytes;
 
 /// After giving up a lock on request, a worker leaves it to the others for this long.
 const YIELD_ROUND_TRIPS: u32 = 6;
 /// A sender reads an answer and writes its retry, and each waits for the frame in flight.
 const RETRY_ROUND_TRIPS: u32 = 4;
+/// A leaf is cached for a retry for at most this long at a time, and again only while the echo is missing. The delay
+/// of a sender may be a pause that is over, and an idle leaf must then be unlocked within the 2 s bound on locks.
+const MAX_RETRY_TIME: Duration = Duration::from_millis(1500);
 /// Inserts extend the time for which a leaf is cached by at most this many halves.
 const MAX_EXTENSION_COUNT: usize = 8;
 
@@ -40,18 +46,44 @@ impl LockTable {
         }
     }
 
-    /// Keeps a leaf locked until a sender with `delay` has repeated its write. A new lock would need a
+    /// Keeps a leaf locked until `sender`, which has reported `delay`, has repeated its write. A new lock would need a
     /// new echo. Half of the cached locks are left to hot leaves.
     #[cold]
-    pub(crate) fn cache_lock_for_retry(&self, state: &NodeLockState, delay: Duration) {
+    pub(crate) fn cache_lock_for_retry(
+        &self,
+        state: &NodeLockState,
+        sender: &Rc<Sender>,
+        delay: Duration,
+    ) {
         if self.leaf_count.get() < self.admission.tuning.cached_lock_count / 2 {
-            self.cache_lock(state, delay * RETRY_ROUND_TRIPS);
+            let retry_time = delay * RETRY_ROUND_TRIPS;
+            self.cache_lock(state, retry_time.min(MAX_RETRY_TIME));
+            if retry_time > MAX_RETRY_TIME {
+                let (stamp, deadline) =
+                    (self.order.get_stamp(), self.fabric.get_time() + retry_time);
+                let retry = AwaitedRetry { sender: sender.clone(), stamp, deadline };
+                state.awaited_retry.set(Some(Box::new(retry)));
+            }
+        }
+    }
+
+    /// Renews the expired cache time of `state` if the echo of its awaited retry is still missing.
+    #[inline]
+    fn retain_for_retry(&self, state: &NodeLockState, now: Timestamp) {
+        if let Some(retry) = state.awaited_retry.take()
+            && retry.sender.echo.get() <= retry.stamp
+            && !retry.sender.has_ended.get()
+            && now < retry.deadline
+        {
+            self.cache_lock(state, MAX_RETRY_TIME.min(retry.deadline - now));
+            state.awaited_retry.set(Some(retry));
         }
     }
 
     /// Reverses [`LockTable::cache_lock`].
     pub(crate) fn uncache_lock(&self, state: &Rc<NodeLockState>) {
         (_, _) = (state.cached_until.take(), state.split_off_at.take());
+        state.awaited_retry.take();
         self.release_if_unused(state);
     }
 
@@ -93,6 +125,7 @@ impl LockTable {
         }
         if !state.is_cached(now) {
             state.retain_for_late_writers(now);
+            self.retain_for_retry(state, now);
         }
         // After a pause of this worker, the operations that renew the lock are still in its mailbox.
         let is_kept = state.is_held_leaf()

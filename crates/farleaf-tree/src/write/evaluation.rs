@@ -297,8 +297,8 @@ impl BatchCommitter {
     #[cold]
     fn defer_write(&self, guard: &Guard, operation: &Operation) -> bool {
         let state = guard.get_state();
-        if let Some(delay) = operation.get_slow_delay() {
-            self.structure.locks.cache_lock_for_retry(state, delay);
+        if let Some((remote, delay)) = operation.get_remote().zip(operation.get_slow_delay()) {
+            self.structure.locks.cache_lock_for_retry(state, &remote.sender, delay);
         }
         // Otherwise the next echo may well be current.
         let is_contended = operation
