@@ -306,7 +306,7 @@ impl Splitter<'_> {
     /// Measures the capacity of each part, or only that of the first if all entries have one size.
     fn measure_scale(&self) -> SpaceScale {
         let (entries, mut bounds) = (&self.node.entries, vec![0]);
-        let (mut start, mut capacity) = (0, self.get_capacity(0));
+        let (mut start, mut capacity, is_uniform) = (0, self.get_capacity(0), entries.is_uniform());
         loop {
             let part_size = self.get_run_count(capacity);
             bounds.push(start + part_size);
@@ -315,7 +315,7 @@ impl Splitter<'_> {
                 return SpaceScale { bounds, part_size, total_size };
             }
             start += part_size;
-            if !entries.is_uniform() {
+            if !is_uniform {
                 // The last entries may be too few to fill a part.
                 let fitting_count = self.get_capacity(start);
                 let is_last = start + fitting_count == entries.len();
