@@ -127,7 +127,6 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A write that has timed out in a connected client can still run](bug-client-timeout-below-server.md)
 - [Inserts of a closed loop take more round trips](bug-closed-loop-insert-latency.md)
 - [The 2 s bound on locks has conditions](bug-conditions-of-lock-bound.md)
-- [A holder keeps an idle leaf locked for four times the pause of a sender](bug-idle-locks-after-paused-sender.md)
 - [Inserts wait for seconds while a member has 150 to 350 ms of delay](bug-inserts-with-slow-member.md)
 - [Writes to a shared key time out before a lag is detected](bug-lagging-worker-on-shared-key.md)
 - [An overloaded `serve` replies late on a busy host](bug-late-replies-on-busy-host.md)
@@ -237,6 +236,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A distant reader never got a large value that was overwritten often](bug-hot-large-value-starves-reader.md)
 - [An idempotency key accepted another request](bug-idempotency-hash-collision.md)
 - [Idle connections blocked `/ready`](bug-idle-connections-block-readiness.md)
+- [A holder keeps an idle leaf locked for four times the pause of a sender](bug-idle-locks-after-paused-sender.md)
 - [An idle `serve` stays above its memory bound](bug-idle-serve-keeps-freed-memory.md)
 - [An image could exceed the free space that a start had required](bug-image-exceeds-capacity.md)
 - [Incomplete requests block every client of a thread](bug-incomplete-requests-block-thread.md)

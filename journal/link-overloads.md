@@ -63,6 +63,18 @@ was then twice as slow, and the strict merge let writes time out.
 
 Copies that fill a link by themselves now leave its reads a quarter of their former windows. That takes a link far below 1 Gbit/s, since the copies are paced.
 
+## Results
+
+These runs of `7216482a` use processes on one machine, with 80 generators and links of limited rate. The hosts of the [full size](time-breakdown.md#after-the-changes-to-the-largest-range-and-to-overloads) have their own table.
+
+| Fault | Runs that drained | Failed attempts | Last second with a p99 above 1 s, after the fault | One run of `920bc2b4` |
+| --- | --- | --- | --- | --- |
+| The loss of a zone | 5 of 5 | 57,000 to 121,000 | 17 to 41 s | Drained, with about 280,000 failed attempts |
+| A stall of the memory servers | 5 of 5 | 330,000 to 704,000 | 23 to 62 s | Drained, with 392,000 |
+
+An operation took 458 to 491 bytes at the end, and no holder was revoked. **The old version also drained in these two runs, so they do not prove the fix,** and a stall fails no fewer attempts than before.
+With links of 190 Mbit/s and 2,048 outstanding operations per generator, one of three runs of each version counted as drained. The new version completed 97, 113 and 101% of the offered rate at the end, with a few generators 4 to 7 s behind in two runs. The old one completed 117, 59 and 86%.
+
 ## Cost
 
 While links are saturated, the writes of a leader wait for the other senders, and can time out. Before, they passed after 2 s and made the reads of everyone fail instead. A third of 40 workers was paused for 8 s at 87% of the links:

@@ -177,9 +177,38 @@ In the test on seven machines, the syncs of one disk took about 1 s during the l
 The [largest range](largest-range.md) moves less and drains faster, [saturated links](link-overloads.md) start the merge of backlogs, and [full links](bug-full-links-end-leases.md) end no lease. Only the full size can show whether 15M now holds with the
 redo log, whether 16M on 12 memory machines still collapses, and what the loss of a zone costs. So we repeat those runs.
 
+These are single runs of `7216482a` with LTO, the redo log and three zones. **The hosts were much busier than before:** the traffic model had a p99 of 530 ms for lookups and 1,000 ms for inserts at 15M. So this table cannot be compared with the one above.
+
+| 24 memory machines, 3 billion entries | Load | Parcel mix: 15M per second for 60 s | Final scan |
+| --- | --- | --- | --- |
+| Time, and the limit | 111.2 s, against 17 | 104.9 s, against 17. **It completed 10.6M per second.** | 31.7 s, against 10 |
+| Half, 90% and all had finished | 91.0, 97.5 and 111.2 s | 97.7, 97.9 and 104.9 s | 19.6, 22.6 and 31.7 s |
+| Median and p99 of a request, s | | Lookup: 10.7 and 24.6. Insert: 12.2 and 33.6. 46 million attempts failed. | |
+| Cores of a compute machine that were computing, in the kernel or the tunnel, taken by the host, and idle | | 0.35, 0.51, 0.17 and 0.95 | |
+| The same for a memory machine, and its cores that waited for the disk | | 0.5, 2.0, 1.1, 4.1 and 0.2 | |
+| Bytes per operation | | 519 | |
+| What they waited for | Not traced | A frame waited 15 ms to leave and 18 for its reply. An insert waited 182 ms for admission, **731 for its holder's window,** and 258 at its holder. | Replies |
+| Why the last were last | Not examined | All waited for the backlog of the largest depot. | Not examined |
+
+The largest range fell behind between seconds 8 and 12. Its holder used 50 to 70% of a core, the slowest of its links had 60 to 110 ms, and the range moved repeatedly. By second 20 its withheld writes had filled the bounds of the generators, which then started their reads late too.
+Copies ran from the start, and four changes of the epoch ended 800 sessions, apparently after the eviction and readmission of a server. No holder was revoked.
+A second step began in that backlog, and completed 3.4M at 1,354 bytes per operation. It lost 101 sessions, which we did not trace. No answer was wrong or without a verdict, and the final scan found all 3.40 billion entries.
+
+Both versions then ran once on those machines, with 300 million entries, at an offered 15M for 40 s and without a final scan.
+
+| Commit | Completed | Bytes per operation, and those of scans | Failed attempts | Revoked holders, and ended sessions | Answers without a verdict |
+| --- | --- | --- | --- | --- | --- |
+| `920bc2b4` | 7.9M | 978 and 489 | 33.3 million | 3 and 7 | 30.5 million |
+| `7216482a` | 10.3M | 521 and 214 | 31.6 million | 0 and 17, not traced | 0 |
+
+**The overload costs half the bytes, but the largest range still falls behind on such hosts.**
+
+Twelve memory machines with 100 million entries then lost a zone at 4M, with a write timeout of 2 s. The rate was back in 2 s, the p99 in 18 s and the redundancy in 39 s. An operation took 528 bytes, the slowest took 12.3 s, and 1.46 million attempts failed.
+No holder was revoked, no answer was wrong, and the final scan was right. We did not repeat 12M and 16M on 12 machines.
+
 ## What stands in the way
 
-- **Throughput:** 22M is 2.5 times below the limit of 55M. An operation takes 390 bytes instead of 220, and the links are about two thirds full at that rate. Once they are full, reads take two to four times the bytes, so the overload sustains itself.
-  We infer that readers then miss the tails, whose holders are seconds behind. The simulator does not show this: its bytes fall in an overload.
+- **One holder serves the largest range.** It needs 400,000 inserts per second, and has little spare capacity once one of its links is slow. Its backlog began every overload at 15M, and then held up the reads of all generators. Nothing spreads a range over several workers.
+- **Throughput:** 22M is 2.5 times below the limit of 55M. An operation takes 390 bytes instead of 220, and the links are about two thirds full at that rate. In an overload it takes about 520, and 1,354 in one run that began with a backlog.
 - **Latency:** four fifths of the time of a frame is the wait for the pace, which keeps the frames of 200 workers within what the tunnels carry. The model uses a longer pace, and has the same median for inserts.
-- **The load** is 3.5 to 4 times its limit. No memory machine took in more than 245 MB/s, although each sends up to 560. We did not find out why.
+- **The load** is 3.5 to 6.5 times its limit. No memory machine took in more than 245 MB/s in the runs without the redo log, although each sends up to 560. We did not find out why.
