@@ -65,7 +65,7 @@ Copies that fill a link by themselves now leave its reads a quarter of their for
 
 ## Results
 
-These runs of `7216482a` use processes on one machine, with 80 generators and links of limited rate. The hosts of the [full size](time-breakdown.md#after-the-changes-to-the-largest-range-and-to-overloads) have their own table.
+These runs of `7216482a` use processes on one machine, with 80 generators and links of limited rate. The [runs at the full size](time-breakdown.md#after-the-changes-to-the-largest-range-and-to-overloads) have their own table.
 
 | Fault | Runs that drained | Failed attempts | Last second with a p99 above 1 s, after the fault | One run of `920bc2b4` |
 | --- | --- | --- | --- | --- |

@@ -208,7 +208,7 @@ No holder was revoked, no answer was wrong, and the final scan was right. We did
 
 ## What stands in the way
 
-- **One holder serves the largest range.** It needs 400,000 inserts per second, and has little spare capacity once one of its links is slow. Its backlog began every overload at 15M, and then held up the reads of all generators. Nothing spreads a range over several workers.
+- **One holder serves the largest range.** It needs 400,000 inserts per second, and has little spare capacity once one of its links is slow. Its backlog began both slow runs at 15M that we traced, and in the later one held up the reads of all generators. Nothing spreads a range over several workers.
 - **Throughput:** 22M is 2.5 times below the limit of 55M. An operation takes 390 bytes instead of 220, and the links are about two thirds full at that rate. In an overload it takes about 520, and 1,354 in one run that began with a backlog.
 - **Latency:** four fifths of the time of a frame is the wait for the pace, which keeps the frames of 200 workers within what the tunnels carry. The model uses a longer pace, and has the same median for inserts.
 - **The load** is 3.5 to 6.5 times its limit. No memory machine took in more than 245 MB/s in the runs without the redo log, although each sends up to 560. We did not find out why.
