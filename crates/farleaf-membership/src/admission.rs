@@ -21,8 +21,8 @@ use super::error::{AdminError, ChangeError, JoinError};
 use super::format::claim_server;
 use super::lease::Lease;
 use super::metadata::{
-    CLAIM_WORD, Proposal, locate_marker, locate_start_record, read_word, transfer_probe,
-    wait_for_verb,
+    CLAIM_WORD, DUMP_TIME_WORD, Proposal, locate_marker, locate_start_record, read_word,
+    transfer_probe, wait_for_verb,
 };
 use super::starts::{check_newer_records, read_start_records};
 
@@ -168,7 +168,8 @@ async fn prepare_admission_at(
     if contact.info.epoch > Epoch(0) {
         return Err(JoinError::Reconfiguring.into());
     }
-    let claim = claim_candidate(&contact.link, configuration.pool_id);
+    let claim =
+        claim_candidate(&contact.link, configuration.pool_id, lease.read_dump_time().await?);
     if !contact.run_with_lease(fabric, claim).await? {
         return Err(JoinError::OtherPool { address: address.to_owned() }.into());
     }
@@ -176,10 +177,15 @@ async fn prepare_admission_at(
 }
 
 /// As [`claim_server`], and makes the server save an image from now on. It is a member once its change is
-/// chosen, which can be long before its epoch rises.
-pub(super) async fn claim_candidate(link: &Link, pool_id: u64) -> Result<bool, JoinError> {
+/// chosen, which can be long before its epoch rises. `dump_time_ms` replaces the time from any earlier claim.
+pub(super) async fn claim_candidate(
+    link: &Link,
+    pool_id: u64,
+    dump_time_ms: u64,
+) -> Result<bool, JoinError> {
     let is_claimed = claim_server(link, pool_id).await?;
     if is_claimed {
+        link.write_word(DUMP_TIME_WORD, dump_time_ms);
         wait_for_verb(link, link.write_word(SAVE_REQUEST_WORD, 1)).await?;
     }
     Ok(is_claimed)

@@ -1,7 +1,8 @@
 //! The time of the latest dump, which each member stores.
 //!
 //! A dump takes a time above all stored ones, so the times of dumps increase whatever the clocks say. A member
-//! that has the time of a dump also has every write that was acknowledged before that dump began.
+//! that has the time of a dump also has every write that was acknowledged before that dump began. A server gets
+//! the time with its admission, unless an earlier release admits it.
 
 use std::rc::Rc;
 

@@ -133,7 +133,8 @@ impl PartialLease {
     async fn claim_empty_server(&self, member: usize, contact: &Contact) -> Option<Successor> {
         let Self { fabric, configuration, .. } = self;
         let extent_count = Member::count_extents(&contact.info, configuration.geometry);
-        let claim = claim_candidate(&contact.link, configuration.pool_id);
+        // The survivors may have older data than the pool of an earlier claim. A salvage copies their time.
+        let claim = claim_candidate(&contact.link, configuration.pool_id, 0);
         let is_usable = contact.info.epoch == Epoch(0)
             && configuration.find_member(contact.info.incarnation).is_none()
             && configuration.matches_scratch(&contact.info)

@@ -86,17 +86,17 @@ pub async fn read_pool_history(
     run_with_lease(fabric, addresses, read_and_release).await
 }
 
-/// Stores the time of a new dump on every member, and returns it. It is at least `min_time_ms`, and above each
-/// time that a member has.
+/// Stores the time of a new dump on every member, and returns it with the epoch of those members. It is at least
+/// `min_time_ms`, and above each time that a member has.
 pub async fn record_dump_time(
     fabric: &Rc<Fabric>,
     addresses: &[String],
     min_time_ms: u64,
-) -> Result<u64, JoinError> {
+) -> Result<(u64, u64), JoinError> {
     let record_time = async |lease: &Lease| {
         let store_time = async {
             let time_ms = min_time_ms.max(lease.read_dump_time().await? + 1);
-            lease.raise_dump_time(time_ms).await.map(|()| time_ms)
+            lease.raise_dump_time(time_ms).await.map(|()| (time_ms, lease.configuration.epoch.0))
         };
         let result = lease.run_with_heartbeats(store_time).await;
         lease.release().await;

@@ -33,7 +33,8 @@ pub struct RestoreState {
     /// The progress of a restore into a new pool.
     pub phase: RestorePhase,
     /// The owner of the last restore that has filled a new pool. By this, an owner tells its own last
-    /// step from that of a restore which has replaced it. After a repair, it is [`Repair::source_time_ms`] instead.
+    /// step from that of a restore which has replaced it. After a repair, it has [`Repair::source_time_ms`] and
+    /// [`Repair::source_epoch`] instead.
     pub finished_owner: Option<u64>,
     /// The other fields of the [`Repair`], which has no field of its own because commit `55b4b4f5` must compute the same
     /// configurations. That release stores the last `salvage_epoch` whose ranges it has filled from a complete dump.
@@ -54,6 +55,8 @@ pub struct Repair {
     pub permits_dump: bool,
     /// The time of the newest dump that any repair has used. It is 0 for a dump that does not tell its time.
     pub source_time_ms: Option<u64>,
+    /// The low bits of the epoch of that dump, as in its file.
+    pub source_epoch: u64,
 }
 
 impl Repair {
@@ -62,13 +65,15 @@ impl Repair {
     const PACKED_FLAG: u64 = 1 << 63;
     const COMPLETE_FLAG: u64 = 1 << 62;
     const DUMP_FLAG: u64 = 1 << 61;
+    /// The width of the time in a dump file.
+    const TIME_BITS: u32 = 43;
 
     /// Returns the state of the loss of `loss_epoch`, which has no repair unless this is one.
     pub fn for_loss(self, loss_epoch: u64) -> Self {
-        let (loss_epoch, source_time_ms) = (loss_epoch as u32, self.source_time_ms);
+        let (loss_epoch, Self { source_time_ms, source_epoch, .. }) = (loss_epoch as u32, self);
         match self.loss_epoch == loss_epoch {
             true => self,
-            false => Self { loss_epoch, source_time_ms, ..Self::default() },
+            false => Self { loss_epoch, source_time_ms, source_epoch, ..Self::default() },
         }
     }
 }
@@ -91,7 +96,8 @@ impl RestoreState {
             loss_epoch: word as u32,
             is_complete: word & Repair::COMPLETE_FLAG != 0,
             permits_dump: word & Repair::DUMP_FLAG != 0,
-            source_time_ms: self.finished_owner,
+            source_time_ms: self.finished_owner.map(|it| it % (1 << Repair::TIME_BITS)),
+            source_epoch: self.finished_owner.unwrap_or(0) >> Repair::TIME_BITS,
         }
     }
 
@@ -102,7 +108,9 @@ impl RestoreState {
             | (u64::from(repair.is_complete) * Repair::COMPLETE_FLAG)
             | (u64::from(repair.permits_dump) * Repair::DUMP_FLAG);
         let repair_word = flags | owner << 32 | u64::from(repair.loss_epoch);
-        Self { finished_owner: repair.source_time_ms, repair_word, ..self }
+        let finished_owner =
+            repair.source_time_ms.map(|it| repair.source_epoch << Repair::TIME_BITS | it);
+        Self { finished_owner, repair_word, ..self }
     }
 }
 
@@ -126,7 +134,8 @@ mod tests {
             loss_epoch: u32::MAX,
             is_complete: false,
             permits_dump: true,
-            source_time_ms: Some(u64::MAX),
+            source_time_ms: Some((1 << 43) - 1),
+            source_epoch: (1 << 20) - 1,
         };
         for repair in [Repair::default(), expected, largest] {
             assert_eq!(old.with_repair(repair).get_repair(), repair);

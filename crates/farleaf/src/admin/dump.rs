@@ -277,7 +277,7 @@ impl<'a> DumpSource<'a> {
         } else if is_partial {
             tracing::warn!("the dump leaves out {} lost key ranges", lost_ranges.len());
         }
-        let node_bytes = estimate_status(options)?.used_bytes / 2;
+        let node_bytes = retry_until_timeout(options, || estimate_status(options))?.used_bytes / 2;
         let origin = DumpOrigin {
             pool_id,
             loss_epoch,
@@ -309,12 +309,12 @@ impl<'a> DumpSource<'a> {
         }
     }
 
-    /// Returns the time of a dump whose snapshot exists.
-    fn choose_time(&self) -> Result<u64, AdminError> {
+    /// Returns the time and the epoch of a dump whose snapshot exists.
+    fn choose_time(&self) -> Result<(u64, u64), AdminError> {
         let clock_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let min_time_ms = (clock_time.as_millis() as u64).max(self.repair_time_ms + 1);
         if !self.origin.has_recorded_time {
-            return Ok(min_time_ms);
+            return Ok((min_time_ms, self.origin.epoch));
         }
         retry_until_timeout(self.options, || {
             run_on_fabric(self.options, async |fabric, addresses| {
@@ -335,7 +335,8 @@ impl<'a> DumpSource<'a> {
             Error::SnapshotEnded(_) => AdminError::Snapshot(error),
             _ => AdminError::Scan(error),
         };
-        let origin = DumpOrigin { time_ms: self.choose_time()?, ..self.origin };
+        let (time_ms, epoch) = self.choose_time()?;
+        let origin = DumpOrigin { time_ms, epoch, ..self.origin };
         let mut writer = DumpWriter::new(output, self.dump_options.version, &origin)
             .map_err(describe_failure)?;
         for range in list_gaps(&self.lost_ranges) {
@@ -390,7 +391,7 @@ mod tests {
         let record_time = async |fabric: &_, addresses: &_| {
             record_dump_time(fabric, addresses, FUTURE_TIME_MS).await
         };
-        assert_eq!(run_on_fabric(&cluster.get_options(), record_time).unwrap(), FUTURE_TIME_MS);
+        assert_eq!(run_on_fabric(&cluster.get_options(), record_time).unwrap().0, FUTURE_TIME_MS);
         let mut addresses = cluster.get_addresses().to_vec();
         for index in 0..replaced_count {
             let (options, new_address) = (Options::new(addresses.clone()), cluster.start_server());
@@ -407,14 +408,8 @@ mod tests {
         assert_eq!([0, 2].map(dump_after_wrong_clock), [FUTURE_TIME_MS + 1; 2]);
     }
 
-    /// See journal/bug-holes-in-repair-rules.md.
     #[test]
-    #[should_panic(expected = "known issue: no member has the time of the previous dump")]
     fn the_times_of_dumps_increase_after_the_replacement_of_all_servers() {
-        let time_ms = dump_after_wrong_clock(3);
-        assert!(
-            time_ms > FUTURE_TIME_MS,
-            "known issue: no member has the time of the previous dump"
-        );
+        assert_eq!(dump_after_wrong_clock(3), FUTURE_TIME_MS + 1);
     }
 }

@@ -80,9 +80,9 @@ pub(super) struct DumpOrigin {
     pub(super) is_partial: bool,
     /// The milliseconds since 1970 at which its entries were current, or 0 if that is unknown.
     pub(super) time_ms: u64,
-    /// Whether every member of the pool has stored that time, which release 0.6.0 does not do.
+    /// Whether every member of the pool has stored that time.
     pub(super) has_recorded_time: bool,
-    /// The epoch of the pool when the dump began, if it has a time. The file has only its low bits.
+    /// The epoch of the pool when the dump chose that time, if it has one. The file has only its low bits.
     pub(super) epoch: u64,
 }
 

@@ -18,6 +18,7 @@ mod export;
 mod loss_list_file;
 mod recover;
 mod repair;
+mod restarts;
 mod restore;
 mod restore_plan;
 mod restore_target;
@@ -284,11 +285,13 @@ fn retry_until_timeout<T>(
 ) -> Result<T, AdminError> {
     let started_at = Instant::now();
     loop {
+        // An attempt that a pause of this process has prolonged is not the last one.
+        let is_last_attempt = started_at.elapsed() >= options.get_timeout();
         match operation() {
             Err(
                 AdminError::Connect(ConnectError::Join(error))
                 | AdminError::Membership(MembershipError::Unavailable(error)),
-            ) if !error.is_permanent() && started_at.elapsed() < options.get_timeout() => {
+            ) if !error.is_permanent() && !is_last_attempt => {
                 thread::sleep(RETRY_DELAY);
             }
             result => return result,

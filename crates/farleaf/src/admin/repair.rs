@@ -1,7 +1,7 @@
 //! Which file may fill the lost ranges of a pool, and how. An older source never wins over a newer one.
 //!
 //! Until their loss is accepted, no client can change those ranges. So a complete dump replaces whatever an earlier
-//! file has put there, and the pool records its time, by which it refuses every older file.
+//! file has put there, and the pool records its time and its epoch. Only a dump that is provably newer replaces it.
 
 use farleaf_membership::Repair;
 use farleaf_tree::{KeyRangeSet, PoolHistory};
@@ -61,14 +61,14 @@ impl RepairPlan {
         };
 
         let last = last.for_loss(history.loss_epoch);
-        let newest_time_ms = last.source_time_ms.max(source_time_ms);
+        let newest = match source_time_ms > last.source_time_ms {
+            true => Repair { source_time_ms, source_epoch: origin.epoch, ..last },
+            false => last,
+        };
         // Nothing can remove what an interrupted restore has put into a mixed range.
         let is_reversible = history.mixed_ranges.is_empty();
-        let running = Repair {
-            is_complete: !is_partial,
-            source_time_ms: if is_reversible { last.source_time_ms } else { newest_time_ms },
-            ..last
-        };
+        let running =
+            Repair { is_complete: !is_partial, ..if is_reversible { last } else { newest } };
         let is_complete = !is_partial || last.is_complete;
         Ok(Self {
             stored_ranges,
@@ -76,7 +76,7 @@ impl RepairPlan {
             required_empty_ranges,
             keeps_existing_values: fill_absent || is_ordered && (is_partial || !is_reversible),
             running,
-            finished: Repair { owner: None, is_complete, source_time_ms: newest_time_ms, ..last },
+            finished: Repair { owner: None, is_complete, ..newest },
         })
     }
 }
@@ -133,13 +133,27 @@ fn may_have_entries_of_other_file(history: &PoolHistory, origin: &DumpOrigin) ->
     !is_same_file && (has_repair || history.has_untracked_repairs)
 }
 
+/// Returns whether the history of the pool proves that the times order the dump with `origin` and the source of `last`.
+///
+/// The members order the dumps of one epoch. Between two epochs all members may have changed, so that only the clocks
+/// have chosen the times. A rollback reuses epochs, so those prove nothing alone either.
+fn has_proven_order(last: &Repair, origin: &DumpOrigin) -> bool {
+    let is_same_time = last.source_time_ms == Some(origin.time_ms);
+    let is_later = last.source_time_ms < Some(origin.time_ms);
+    match origin.has_epoch(last.source_epoch) {
+        true => is_same_time || origin.has_recorded_time,
+        false => !is_same_time && is_later == origin.follows_epoch(last.source_epoch),
+    }
+}
+
 /// Fails if the file with `origin` could win over newer data, or would leave older data beside its own.
 fn check_order(history: &PoolHistory, origin: &DumpOrigin) -> Result<(), RestoreRefusal> {
     let last = history.restore.get_repair();
     let is_same_loss = last.loss_epoch == history.loss_epoch as u32;
     let (is_partial, time_ms) = (origin.is_partial, origin.time_ms);
     let is_same_list = is_same_loss || history.has_outdated_repair;
-    let is_filled = is_same_list && last.is_complete && last.owner.is_none();
+    let has_dump = is_same_list && last.is_complete;
+    let is_filled = has_dump && last.owner.is_none();
     let has_mixed_ranges = !history.mixed_ranges.is_empty();
     Err(match last.source_time_ms {
         _ if history.lost_ranges.is_empty() => RestoreRefusal::AlreadyAccepted,
@@ -150,11 +164,8 @@ fn check_order(history: &PoolHistory, origin: &DumpOrigin) -> Result<(), Restore
         }
         Some(last_ms) if is_partial || time_ms == 0 && last_ms > 0 => RestoreRefusal::UnknownAge,
         Some(0) if is_filled => RestoreRefusal::UnknownAge,
+        Some(1..) if has_dump && !has_proven_order(&last, origin) => RestoreRefusal::UnprovenOrder,
         Some(last_ms) if time_ms < last_ms => RestoreRefusal::OlderDump,
-        // Only the clock of its machine says that this dump is newer.
-        Some(last_ms) if is_filled && time_ms > last_ms && !origin.has_recorded_time => {
-            RestoreRefusal::UnknownAge
-        }
         Some(last_ms) if has_mixed_ranges && is_same_loss && time_ms != last_ms => {
             RestoreRefusal::MixedRanges
         }
@@ -203,7 +214,13 @@ mod tests {
 
     fn create_repair(loss_epoch: u32, source_time_ms: Option<u64>) -> Option<Repair> {
         let is_complete = source_time_ms.is_some();
-        Some(Repair { loss_epoch, is_complete, source_time_ms, ..Repair::default() })
+        Some(Repair {
+            loss_epoch,
+            is_complete,
+            source_time_ms,
+            source_epoch: 9,
+            ..Repair::default()
+        })
     }
 
     fn plan_repair(
@@ -220,12 +237,33 @@ mod tests {
             for (last_ms, origin, expected) in [
                 (100, create_origin(200, true), None),
                 (100, create_origin(100, false), None),
-                (100, create_origin(200, false), Some(RestoreRefusal::UnknownAge)),
+                (100, create_origin(200, false), Some(RestoreRefusal::UnprovenOrder)),
                 (0, create_origin(0, false), Some(RestoreRefusal::UnknownAge)),
             ] {
                 let history = create_history(create_repair(loss_epoch, Some(last_ms)));
                 assert_eq!(plan_repair(&history, origin).err(), expected, "{origin:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_dump_replaces_another_only_if_its_time_and_its_epoch_agree() {
+        let create_dump = |time_ms, epoch| DumpOrigin { epoch, ..create_origin(time_ms, true) };
+        let first = plan_repair(&create_history(None), create_dump(100, 8)).unwrap();
+        let history = create_history(Some(first.finished));
+        let unproven = Some(RestoreRefusal::UnprovenOrder);
+        for (time_ms, epoch, expected) in [
+            (200, 9, None),
+            (200, 8, None),
+            (100, 8, None),
+            (50, 8, Some(RestoreRefusal::OlderDump)),
+            (50, 7, Some(RestoreRefusal::OlderDump)),
+            (200, 7, unproven),
+            (100, 7, unproven),
+            (50, 9, unproven),
+        ] {
+            let actual = plan_repair(&history, create_dump(time_ms, epoch)).err();
+            assert_eq!(actual, expected, "time_ms {time_ms}, epoch {epoch}");
         }
     }
 

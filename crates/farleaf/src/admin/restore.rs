@@ -14,11 +14,11 @@ use futures_lite::future::block_on;
 
 use super::dump_format::{DumpFileError, DumpReader, Position};
 use super::dump_target::require_regular_file;
+use super::restarts::RestartingLoader;
 use super::restore_plan::RestorePlan;
 use super::restore_target::{RestoreOptions, RestoreTarget};
 use super::{AdminError, DumpSize, connect_for_bulk_transfer, describe_file_error};
-use crate::client::ChunkLoader;
-use crate::{BulkLoadError, Cause, Client, Error, Options};
+use crate::{Cause, Client, Error, Options};
 
 /// With the usual packing, restored entries take up to this many times the nodes that they came from.
 const MAX_USUAL_GROWTH: f64 = 1.33;
@@ -37,7 +37,7 @@ pub enum RestoreProgress {
 ///
 /// It verifies the whole file first, so a truncated or damaged file changes no entry. Other clients
 /// fail with [`Cause::Restoring`](crate::Cause::Restoring) from its start until a restore has stored its last entry
-/// or [is abandoned](super::abandon_restore), so a failed restore can be repeated. It loads two ranges per thread of `options`. If the pool
+/// or [is abandoned](super::abandon_restore), so a failed restore can be repeated. It resumes after a lost lease. It loads two ranges per thread of `options`. If the pool
 /// has little room, it fills the leaves completely, and may use one range and one thread.
 pub fn restore(
     options: &Options,
@@ -108,7 +108,7 @@ pub fn restore_from_reader(
     let plan = RestorePlan::new(&target.options, |_| Ok(byte_count))?;
     let client = connect_for_bulk_transfer(plan.options.with_threads(1))?;
     let (mut loader, mut size) =
-        (ChunkLoader::new(client.as_async()), DumpSize::from(reader.position));
+        (RestartingLoader::new(client.as_async(), true), DumpSize::from(reader.position));
     size.entry_count = 0;
     let read_block = || {
         let entries =
@@ -119,18 +119,14 @@ pub fn restore_from_reader(
     for (entries, byte_count) in first_blocks.chain(iter::from_fn(read_block)) {
         let entries = entries.map_err(AdminError::InterruptedInput)?;
         size = DumpSize { entry_count: size.entry_count + entries.len() as u64, byte_count };
-        block_on(loader.submit_chunk(entries)).map_err(describe_load_error)?;
+        block_on(loader.submit_chunk(entries)).map_err(AdminError::Load)?;
         report_progress(size);
     }
-    block_on(loader.wait_for_chunk()).map_err(describe_load_error)?;
+    block_on(loader.wait_for_chunk()).map_err(AdminError::Load)?;
     drop(loader);
     drop(client);
     let entry_count = target.finish_restore(size.entry_count)?;
     Ok(DumpSize { entry_count, byte_count: reader.position.offset })
-}
-
-fn describe_load_error(failure: BulkLoadError) -> AdminError {
-    AdminError::Load(failure.error)
 }
 
 /// Returns the start and the end of each data block that has entries for `target`, and the number of
@@ -239,7 +235,7 @@ impl DumpFile<'_> {
     }
 
     /// Loads ranges of `queue` until it is empty. The loaders share the disks and the links, so one that times out
-    /// leaves the rest of its range to the others. Only the timeout of a loader that has run alone is an error.
+    /// leaves the rest of its range to the others. Only a repeated timeout of a loader that runs alone is an error.
     fn load_ranges(
         &self,
         client: &Client,
@@ -250,7 +246,8 @@ impl DumpFile<'_> {
         while let Some(mut blocks) = state.ranges.pop() {
             let is_alone = state.loader_count == 1;
             drop(state);
-            let result = block_on(self.load_blocks(client, &mut blocks, queue, progress));
+            let loader = RestartingLoader::new(client, is_alone);
+            let result = block_on(self.load_blocks(loader, &mut blocks, queue, progress));
             state = queue.lock().unwrap();
             match result {
                 Err(AdminError::Load(
@@ -275,19 +272,18 @@ impl DumpFile<'_> {
     /// Loads the consecutive `blocks`. It removes each that is stored, and sends its entry count to `progress`.
     async fn load_blocks(
         &self,
-        client: &Client,
+        mut loader: RestartingLoader<'_>,
         blocks: &mut &[Range<Position>],
         queue: &Mutex<RangeQueue<'_>>,
         progress: &SyncSender<Result<u64, AdminError>>,
     ) -> Result<(), AdminError> {
-        let mut loader = ChunkLoader::new(client);
         let read_block = |block: Option<_>| block.map(|it| self.read_block(it)).transpose();
         let mut next_entries = read_block(blocks.first())?;
         while let Some(entries) = next_entries.filter(|_| !queue.lock().unwrap().has_failed) {
             let entry_count = entries.len() as u64;
-            loader.submit_chunk(entries).await.map_err(describe_load_error)?;
+            loader.submit_chunk(entries).await.map_err(AdminError::Load)?;
             next_entries = read_block(blocks.get(1))?;
-            loader.wait_for_chunk().await.map_err(describe_load_error)?;
+            loader.wait_for_chunk().await.map_err(AdminError::Load)?;
             *blocks = &blocks[1..];
             progress.send(Ok(entry_count)).ok();
         }

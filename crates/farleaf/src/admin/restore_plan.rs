@@ -1,6 +1,6 @@
 //! How a restore trades speed for space, so that a dump fits into a pool of the size that it came from.
 
-use super::{AdminError, estimate_status};
+use super::{AdminError, estimate_status, retry_until_timeout};
 use crate::Options;
 
 /// A worker packs the leaves of one range while it waits for the commit of the other.
@@ -23,7 +23,7 @@ impl RestorePlan {
         options: &Options,
         estimate_bytes: impl Fn(bool) -> Result<u64, AdminError>,
     ) -> Result<Self, AdminError> {
-        let status = estimate_status(options)?;
+        let status = retry_until_timeout(options, || estimate_status(options))?;
         let free_bytes = status.capacity_bytes.saturating_sub(status.used_bytes) / 2;
         let exceeds_share = |is_dense: bool, share: f64| {
             estimate_bytes(is_dense).map(|byte_count| byte_count as f64 > share * free_bytes as f64)

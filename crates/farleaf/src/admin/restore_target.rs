@@ -14,6 +14,7 @@ use futures_lite::future::block_on;
 
 use super::dump_format::DumpOrigin;
 use super::repair::RepairPlan;
+use super::restarts::repeat_request;
 use super::{
     AdminError, connect_for_bulk_transfer, read_pool_history, retry_until_timeout, run_on_fabric,
 };
@@ -114,6 +115,11 @@ pub enum RestoreRefusal {
          the age of its entries. {ABANDON_ADVICE}"
     )]
     UnknownAge,
+    #[error(
+        "lost ranges of this pool have been filled from another dump, and the history of the pool does not prove \
+         which of the two is newer. {ABANDON_ADVICE}"
+    )]
+    UnprovenOrder,
     #[error(
         "the lost ranges include surviving entries, so only one complete dump can fill them. {FILL_ADVICE}"
     )]
@@ -286,7 +292,8 @@ impl RestoreTarget {
     /// Empties the pool, since the interrupted restore may have had another dump.
     fn delete_restored_entries(&self) -> Result<(), AdminError> {
         let client = connect_for_bulk_transfer(self.options.clone())?;
-        client.bulk_delete(..).map(drop).map_err(AdminError::Load)
+        let delete_all = async || client.as_async().bulk_delete(..).await;
+        block_on(repeat_request(delete_all)).map(drop).map_err(AdminError::Load)
     }
 
     /// Opens a new pool to all clients, or records that the lost ranges are restored. Returns how many of the
@@ -344,7 +351,10 @@ fn sum_over_ranges(
         return Ok(0);
     }
     let client = connect_for_bulk_transfer(options.clone())?;
-    let calls = stream::iter(ranges).map(|it| operation(client.as_async(), it));
+    let run_operation = async |range: KeyRange| {
+        repeat_request(async || operation(client.as_async(), range.clone()).await).await
+    };
+    let calls = stream::iter(ranges).map(&run_operation);
     let counts = calls.buffer_unordered(RANGE_CONCURRENCY);
     block_on(counts.try_fold(0, async |sum, count| Ok(sum + count))).map_err(AdminError::Load)
 }
