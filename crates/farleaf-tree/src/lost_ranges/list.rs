@@ -2,16 +2,22 @@
 //!
 //! The encoding is a sequence of fences, each after its length in 2 bytes. Each pair is a range, in ascending order,
 //! and a range occurs once, twice or three times to tell its class. A last, unpaired fence has the two epochs and a
-//! byte of flags. Without the epochs, all ranges are mixed. Release 0.6.0 ignores the flags. Commit `55b4b4f5` writes no
+//! byte of flags. Without the epochs, all ranges are mixed. Commit `55b4b4f5` writes no
 //! such fence, and ignores it and the repetitions.
+//!
+//! From format level 5 on, a list of several nodes is *compressed*: it begins with an invalid length, and each fence
+//! omits the bytes that it shares with the one before it.
 
 use farleaf_membership::Configuration;
 
-use super::LostRanges;
+use super::{LostRanges, get_record_chunk_bytes};
+use crate::key::count_common_bytes;
 use crate::request::{Bytes, Span};
 
 const VERIFIED_FLAG: u8 = 1;
 const TRACKED_REPAIRS_FLAG: u8 = 2;
+/// No fence has this length.
+const COMPRESSED_PREFIX: [u8; 2] = [u8::MAX; 2];
 
 /// The three classes are disjoint.
 #[derive(Clone, Default)]
@@ -68,14 +74,21 @@ impl LossList {
 
     /// Returns the encoding of a list that covers this one, in at most `max_bytes`, or `None` if none fits.
     /// It gives up the classes first, and then joins adjacent ranges with the keys between them.
-    pub(crate) fn encode_within(&self, max_bytes: usize) -> Option<Vec<u8>> {
-        let (mut bytes, mut spans) = (self.encode(), self.merge_classes().get_spans().to_vec());
+    pub(crate) fn encode_within(&self, max_bytes: usize, may_compress: bool) -> Option<Vec<u8>> {
+        let count_nodes = |bytes: &[u8]| bytes.len().div_ceil(get_record_chunk_bytes());
+        let choose_encoding = |plain: Vec<u8>| {
+            let compressed = may_compress.then(|| compress_fences(&plain));
+            compressed.filter(|it| count_nodes(it) < count_nodes(&plain)).unwrap_or(plain)
+        };
+        let (mut bytes, mut spans) =
+            (choose_encoding(self.encode()), self.merge_classes().get_spans().to_vec());
         while bytes.len() > max_bytes {
             if spans.is_empty() {
                 return None;
             }
             bytes = encode_spans(spans.iter());
             push_fence(&mut bytes, &[self.encode_flags()]);
+            bytes = choose_encoding(bytes);
             let join_pair = |pair: &[Span]| Span {
                 low: pair[0].low.clone(),
                 high: pair[pair.len() - 1].high.clone(),
@@ -105,14 +118,9 @@ impl LossList {
             | (u8::from(!self.has_untracked_repairs) * TRACKED_REPAIRS_FLAG)
     }
 
-    pub(crate) fn decode(mut bytes: &[u8]) -> Self {
-        let take_fence = || {
-            let (length, rest) = bytes.split_first_chunk()?;
-            let fence;
-            (fence, bytes) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
-            Some(fence)
-        };
-        let fences = Vec::from_iter(std::iter::from_fn(take_fence));
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let plain = bytes.strip_prefix(&COMPRESSED_PREFIX).map(decompress_fences);
+        let fences = Vec::from_iter(iterate_fences(plain.as_deref().unwrap_or(bytes)));
         let (pairs, rest) = fences.as_chunks::<2>();
         let epochs = rest.first().and_then(|it| it.as_chunks().0.first_chunk()).copied();
         let mut classes: [Vec<Span>; 3] = Default::default();
@@ -140,6 +148,43 @@ impl LossList {
 fn push_fence(bytes: &mut Vec<u8>, fence: &[u8]) {
     bytes.extend((fence.len() as u16).to_le_bytes());
     bytes.extend_from_slice(fence);
+}
+
+fn take_length(bytes: &mut &[u8]) -> Option<usize> {
+    let length;
+    (length, *bytes) = bytes.split_first_chunk()?;
+    Some(u16::from_le_bytes(*length).into())
+}
+
+fn take_fence<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_length(bytes)?;
+    bytes.split_off(..length)
+}
+
+fn iterate_fences(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || take_fence(&mut bytes))
+}
+
+/// Stores each fence of `plain` as the number of bytes that it shares with the previous one, and its other bytes.
+fn compress_fences(plain: &[u8]) -> Vec<u8> {
+    let (mut bytes, mut previous) = (COMPRESSED_PREFIX.to_vec(), &[][..]);
+    for fence in iterate_fences(plain) {
+        let shared_length = count_common_bytes(std::mem::replace(&mut previous, fence), fence);
+        bytes.extend((shared_length as u16).to_le_bytes());
+        push_fence(&mut bytes, &fence[shared_length..]);
+    }
+    bytes
+}
+
+/// Returns the plain encoding of the `bytes` that follow [`COMPRESSED_PREFIX`].
+fn decompress_fences(mut bytes: &[u8]) -> Vec<u8> {
+    let (mut fence, mut plain) = (Vec::new(), Vec::new());
+    while let Some((shared_length, suffix)) = take_length(&mut bytes).zip(take_fence(&mut bytes)) {
+        fence.truncate(shared_length);
+        fence.extend_from_slice(suffix);
+        push_fence(&mut plain, &fence);
+    }
+    plain
 }
 
 fn encode_spans<'a>(spans: impl Iterator<Item = &'a Span>) -> Vec<u8> {
@@ -189,7 +234,7 @@ mod tests {
             assert_eq!(list_classes(&LossList::decode(&list.encode())), expected);
 
             let max_bytes = random.usize(..=list.encode().len().max(1) - 1);
-            let Some(bytes) = list.encode_within(max_bytes) else {
+            let Some(bytes) = list.encode_within(max_bytes, false) else {
                 assert!(max_bytes < 9, "one range and the flags fit {max_bytes} bytes");
                 continue;
             };
@@ -204,6 +249,20 @@ mod tests {
                 assert!(!actual[0] && !actual[1] && (actual[2] || !exact.contains(&true)));
             }
         }
+    }
+
+    #[test]
+    fn a_compressed_list_has_the_same_ranges_and_classes() {
+        let create_span =
+            |index| super::super::create_key_span(format!("{index:k>255}").as_bytes());
+        let mut list =
+            LossList { first_epoch: 7, has_verified_survivors: true, ..LossList::default() };
+        list.add_emptied((0..20_000).step_by(2).map(create_span).collect());
+        list.add_current((1..20_000).step_by(100).map(create_span).collect());
+        let bytes = list.encode_within(usize::MAX, true).unwrap();
+        assert!(bytes.len() < list.encode().len() / 20);
+        assert!(LossList::decode(&bytes).encode() == list.encode());
+        assert!(list.encode_within(usize::MAX, false).unwrap() == list.encode());
     }
 
     #[test]

@@ -25,11 +25,10 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_fabric::{Fabric, FormatLevel, SeededBug};
 use farleaf_membership::{
     Configuration, LossRecord, Recovery, RecoveryError, RecoveryRisk, Survivors,
 };
-use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -92,7 +91,7 @@ pub struct RecoveryReport {
 }
 
 /// Makes the pool that `addresses` lead to serve again from its surviving copies. A pool that has all
-/// of its members and shards is not changed. Repeating an interrupted call resumes it.
+/// of its members and shards is changed only by the acceptance of a loss. Repeating an interrupted call resumes it.
 ///
 /// Before it frees any node, it passes its configuration and the entries that it can neither keep nor prove obsolete
 /// to `export`, in one or more calls. That must store them durably. Each list is in key order, and a key with several values is in several.
@@ -263,7 +262,7 @@ async fn salvage_pool(
     let max_record_nodes =
         if has_room { max_record_nodes.min(free_count).min(spare_count) } else { 0 };
     let (record, images, loss_list) =
-        encode_loss_record(&configuration.checksum_key, &mut tables, &loss_list, max_record_nodes)?;
+        encode_loss_record(configuration, &mut tables, &loss_list, max_record_nodes)?;
     let write_record = async |survivors: &Survivors| {
         tables.write_changes(survivors).await?;
         write_images(survivors, &images).await
@@ -337,12 +336,13 @@ type Images = Vec<(Pointer, Vec<u8>)>;
 /// Allocates at most `max_node_count` nodes for a record of `list`. Returns it with its images and with the list
 /// that it holds, which has more keys if `list` does not fit.
 fn encode_loss_record(
-    checksum_key: &ChecksumKey,
+    Configuration { checksum_key, level, .. }: &Configuration,
     tables: &mut Tables,
     list: &LossList,
     max_node_count: usize,
 ) -> Result<(Option<LossRecord>, Images, LossList), RecoveryError> {
-    let Some(bytes) = list.encode_within(max_node_count * get_record_chunk_bytes()) else {
+    let max_bytes = max_node_count * get_record_chunk_bytes();
+    let Some(bytes) = list.encode_within(max_bytes, *level >= FormatLevel::LEVEL_5) else {
         // The root is no node of a record, so readers take the head for lost, and with it every key.
         let record = LossRecord { head_word: ROOT.to_word(), range_count: 1 };
         return Ok((Some(record), Images::new(), LossList::create_total()));
