@@ -77,8 +77,8 @@ pub struct Recovery {
     accepts_loss: bool,
     /// The configuration of the latest lease.
     configuration: RefCell<Option<Rc<Configuration>>>,
-    /// The addresses of the servers for which no step waits. It is `None` before the first lease.
-    absent_addresses: RefCell<Option<BTreeSet<String>>>,
+    /// The addresses of the servers that have stayed silent for [`STEP_TIMEOUT`]. No step waits for them again.
+    absent_addresses: RefCell<BTreeSet<String>>,
     /// Whether the latest step has failed under an open lease, rather than for lack of one.
     is_interrupted: Cell<bool>,
     /// The leases of failed steps, whose writes may still be in transit.
@@ -371,10 +371,11 @@ impl Recovery {
         self.repeat_step(run_ballots).await
     }
 
-    /// Waits for the servers that have become silent since the first lease. The operator has not given those up.
+    /// Waits once for each silent server, since it may only be paused, and so may this process.
     async fn open_lease(&self) -> Result<Survivors, JoinError> {
         let fabric = &self.joiner.fabric;
-        let deadline = fabric.get_time() + STEP_TIMEOUT;
+        let mut deadline = fabric.get_time() + STEP_TIMEOUT;
+        let mut awaited_addresses = self.absent_addresses.borrow().clone();
         loop {
             // An attempt that a pause of this process has prolonged is not the last one.
             let mut is_last_attempt = fabric.get_time() >= deadline;
@@ -385,17 +386,27 @@ impl Recovery {
             match result {
                 Ok(survivors) => {
                     let silent = survivors.list_silent_addresses();
-                    let is_awaited = |absent: &BTreeSet<_>| !silent.is_subset(absent);
+                    if !silent.is_subset(&awaited_addresses) {
+                        tracing::info!(
+                            ?silent,
+                            "waiting {STEP_TIMEOUT:?} for silent memory servers"
+                        );
+                        awaited_addresses.extend(silent.iter().cloned());
+                        (deadline, is_last_attempt) = (fabric.get_time() + STEP_TIMEOUT, false);
+                    }
                     if is_last_attempt
                         || fabric.has_bug(SeededBug("recover-ignores-new-silence"))
-                        || !self.absent_addresses.borrow().as_ref().is_some_and(is_awaited)
+                        || silent.is_subset(&self.absent_addresses.borrow())
                     {
-                        self.absent_addresses.borrow_mut().get_or_insert_default().extend(silent);
+                        self.absent_addresses.borrow_mut().extend(silent);
                         return Ok(survivors);
                     }
                     survivors.lease.release().await;
                 }
-                Err(error) if is_last_attempt || !self.joiner.is_retryable(&error) => {
+                Err(error)
+                    if is_last_attempt
+                        || !error.is_silence() && !self.joiner.is_retryable(&error) =>
+                {
                     return Err(error);
                 }
                 Err(_) => {}

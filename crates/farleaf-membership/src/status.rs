@@ -19,7 +19,7 @@ use super::change::Change;
 use super::configuration::Purpose;
 use super::contact::{count_live_leases, list_leases, sleep_randomly};
 use super::error::JoinError;
-use super::heartbeat::{TICK, get_silence_timeout};
+use super::heartbeat::{SESSION_END_TIME, TICK, get_silence_timeout};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::placement::Load;
@@ -114,6 +114,10 @@ pub struct Status {
     pub lost_ranges: u64,
     /// Whether the pool serves nothing until a member returns or `farleaf recover` runs.
     pub is_stopped: bool,
+    /// Whether workers keep their sessions, and so reach every member, while this process misses too many to judge
+    /// the pool. The counts of shards and the effects of losses are then unknown. Only [`measure_status`] sets it.
+    #[serde(default)]
+    pub has_partial_view: bool,
     /// Whether workers have waited for one eviction or one change for 3 s, and start no write meanwhile. Only
     /// [`measure_status`] sets it.
     pub are_writes_stalled: bool,
@@ -146,6 +150,7 @@ impl Status {
                 && member.if_lost != LossEffect::Tolerated
         };
         !self.is_stopped
+            && !self.has_partial_view
             && !self.are_writes_stalled
             && !self.is_restoring
             && self.lost_ranges == 0
@@ -161,19 +166,38 @@ pub async fn get_status(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Sta
 }
 
 /// As [`get_status`], and also measures the latency of each member and reads the load of each worker. While writes
-/// wait for the next epoch, it waits for that too, for up to 3 s.
+/// wait for the next epoch, it waits for that too, for up to 3 s. It reports a stop only once the sessions have ended.
 pub async fn measure_status(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+) -> Result<Status, JoinError> {
+    let mut status = measure_confirmed_status(fabric, addresses).await?;
+    let (epoch, deadline) = (status.epoch, fabric.get_time() + MAX_WRITE_PAUSE);
+    while status.are_writes_stalled && status.epoch == epoch && fabric.get_time() < deadline {
+        fabric.sleep(MAX_WRITE_PAUSE / 6).await;
+        status = measure_confirmed_status(fabric, addresses).await?;
+    }
+    status.are_writes_stalled &= status.epoch == epoch;
+    Ok(status)
+}
+
+/// Measures again while the pool seems stopped and has sessions. Those that outlast [`SESSION_END_TIME`] prove that the
+/// missing members run, and are only too slow for this process or cut off from it.
+async fn measure_confirmed_status(
     fabric: &Rc<Fabric>,
     addresses: &[String],
 ) -> Result<Status, JoinError> {
     let scope = Scope { max_table_count: usize::MAX, has_load: true };
     let mut status = read_status_with_restarts(fabric, addresses, scope).await?;
-    let (epoch, deadline) = (status.epoch, fabric.get_time() + MAX_WRITE_PAUSE);
-    while status.are_writes_stalled && status.epoch == epoch && fabric.get_time() < deadline {
-        fabric.sleep(MAX_WRITE_PAUSE / 6).await;
+    let (deadline, mut is_confirmed) = (fabric.get_time() + SESSION_END_TIME, false);
+    while status.has_partial_view && !is_confirmed {
+        fabric.sleep(TICK).await;
+        is_confirmed = fabric.get_time() >= deadline;
         status = read_status_with_restarts(fabric, addresses, scope).await?;
     }
-    status.are_writes_stalled &= status.epoch == epoch;
+    if status.has_partial_view {
+        (status.is_stopped, status.lost_shards) = (false, 0);
+    }
     Ok(status)
 }
 
@@ -217,8 +241,7 @@ async fn read_status_once(joiner: &Joiner, scope: Scope) -> Result<Status, JoinE
         return Err(errors[0].clone().expect("a missing member has an error"));
     }
     let fabric = &lease.fabric;
-    let mut status =
-        lease.run_with_heartbeats(read_status(&lease, &errors, scope.max_table_count)).await;
+    let mut status = lease.run_with_heartbeats(read_status(&lease, &errors, scope)).await;
     if let (Ok(Ok(status)), true) = (&mut status, scope.has_load) {
         let pause = fabric.run_with_timeout(get_silence_timeout(fabric), check_write_pause(&lease));
         let ((), is_paused) = join(load::add_load(&lease, status), pause).await;
@@ -242,7 +265,7 @@ async fn check_write_pause(lease: &PartialLease) -> Result<bool, JoinError> {
 async fn read_status(
     lease: &PartialLease,
     errors: &[Option<JoinError>],
-    max_table_count: usize,
+    Scope { max_table_count, has_load }: Scope,
 ) -> Result<Status, JoinError> {
     let configuration = &lease.configuration;
     let (shards, transfers) = (&configuration.shards, &configuration.transfers);
@@ -293,6 +316,7 @@ async fn read_status(
         None => true,
     };
 
+    let has_session = table.leases.iter().any(|it| it.is_retained && it.ended_for_ms.is_none());
     let has_next_level = configuration.level < lease.fabric.get_max_level();
     let upgrade_obstacle = match has_next_level {
         true => lease.find_upgrade_obstacle().await?.map(|obstacle| obstacle.to_string()),
@@ -347,6 +371,7 @@ async fn read_status(
         lost_shards,
         lost_ranges: configuration.loss_record.map_or(0, |record| record.range_count),
         is_stopped: lost_shards > 0 || !can_evict || configuration.is_recovering(),
+        has_partial_view: has_load && has_session && (lost_shards > 0 || !can_evict),
         are_writes_stalled: false,
         is_restoring: configuration.restore.phase.get_owner().is_some(),
         shards_without_backup: shards.iter().filter(|shard| !shard.has_backup()).count() as u64,

@@ -124,18 +124,22 @@ impl RestoreArguments {
         let ranges = self.ranges.as_ref().map(read_ranges).transpose()?;
         let Self { overwrite, fill_absent, .. } = self;
         let restore_options = RestoreOptions { ranges, overwrite, fill_absent };
+        let describe_result = |size: DumpSize| match self.ranges {
+            Some(_) => {
+                let (entry_count, file_size) = (size.entry_count, ByteSize(size.byte_count));
+                format!("restored {entry_count} entries (from a file of {file_size})")
+            }
+            None => describe_size("restored", size),
+        };
         if is_stream {
             let input =
                 refuse_terminal(open_input(path).context("cannot read the dump")?, "input")?;
             let report_progress = create_byte_reporter("restoring");
             let size =
                 admin::restore_from_reader(&options, input, &restore_options, report_progress)?;
-            writeln!(io::stderr(), "{}", describe_size("restored", size)).ok();
+            writeln!(io::stderr(), "{}", describe_result(size)).ok();
         } else {
-            print_outcome(describe_size(
-                "restored",
-                restore_file(&options, path, &restore_options)?,
-            ));
+            print_outcome(describe_result(restore_file(&options, path, &restore_options)?));
         }
         Ok(())
     }

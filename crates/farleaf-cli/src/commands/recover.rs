@@ -156,8 +156,8 @@ fn describe_refusal(risk: &RecoveryRisk) -> String {
              --accept-loss. Lost key ranges then stay listed."
         }
         _ => {
-            "If no missing server can return with its data, stop them, remove their images, and repeat \
-             with --force."
+            "Bring the missing servers back if you can, and repeat. Only if none of them can return with its \
+             data, stop them, remove their images, and repeat with --force."
         }
     };
     format!("REFUSED: {risk}. Nothing was changed. {advice}")

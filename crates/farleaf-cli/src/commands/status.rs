@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use farleaf::admin::{self, LossEffect, MemberStatus, Status};
+use farleaf::admin::{self, LossEffect, MemberState, MemberStatus, Status};
 
 use crate::arguments::parse_duration;
 use crate::output::{OutputArguments, print_line};
@@ -58,8 +58,15 @@ impl Display for StatusText<'_> {
         if status.is_stopped {
             writeln!(
                 formatter,
-                "service      STOPPED: restart the missing memory servers, and then run `farleaf \
-                 recover` if this remains"
+                "service      STOPPED: bring the missing memory servers back, but restart none that is only \
+                 slow or cut off. Then run `farleaf recover` if this remains"
+            )?;
+        }
+        if status.has_partial_view {
+            writeln!(
+                formatter,
+                "service      UNKNOWN: compute servers still reach the members that do not answer this command. \
+                 Those are overloaded or cut off from this machine: restart none"
             )?;
         }
         if status.are_writes_stalled {
@@ -232,6 +239,9 @@ fn write_servers(formatter: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Re
 
 /// Describes the largest loss that the pool would tolerate, whichever servers it hit.
 fn describe_tolerance(status: &Status) -> String {
+    if status.has_partial_view {
+        return "unknown".to_owned();
+    }
     if status.is_stopped {
         return "no further loss".to_owned();
     }
@@ -261,9 +271,17 @@ pub(super) fn describe_loss(effect: LossEffect) -> &'static str {
 
 fn describe_redundancy(status: &Status) -> String {
     let Status { shards, degraded_shards, copying_shards, copied_shards, .. } = status;
+    if status.has_partial_view {
+        return "unknown".to_owned();
+    }
     if status.lost_shards > 0 {
+        let is_unreachable = |member: &MemberStatus| member.state == MemberState::Unreachable;
+        let (label, copy) = match status.memory_servers.iter().any(is_unreachable) {
+            true => ("UNREACHABLE", "copy on a member that answers"),
+            false => ("LOST", "copy"),
+        };
         return format!(
-            "LOST: {} of {shards} shards have no copy, and {degraded_shards} have fewer than two",
+            "{label}: {} of {shards} shards have no {copy}, and {degraded_shards} have fewer than two",
             status.lost_shards
         );
     }

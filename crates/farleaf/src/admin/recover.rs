@@ -14,7 +14,7 @@ use crate::Options;
 
 /// Makes a stopped pool serve again from its surviving copies, and reports the key ranges that have
 /// none. Requests for those fail with [`Error::DataLost`](crate::Error::DataLost) until a later call accepts the loss. A pool that
-/// has all of its members and shards is not changed.
+/// has all of its members and shards keeps its data as it is.
 ///
 /// If shards then have no room for a backup, it readmits the evicted servers that answer, or removes empty shards.
 ///

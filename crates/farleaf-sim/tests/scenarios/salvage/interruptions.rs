@@ -8,7 +8,7 @@ use farleaf_tree::RecoveryOptions;
 
 use super::*;
 
-/// A recovery has opened its first lease after this many verbs. A server that is silent before counts as missing.
+/// A recovery has opened its first lease after this many verbs.
 const FIRST_LEASE_VERB_COUNT: u64 = 30;
 
 #[test]
@@ -92,6 +92,24 @@ fn a_recovery_that_cannot_reach_two_members_of_a_busy_pool_refuses() {
     cluster.finish();
 }
 
+#[test]
+fn status_reports_a_stop_only_if_the_workers_miss_the_servers_too() {
+    for is_cut_for_workers in [false, true] {
+        let (mut cluster, _) = create_loaded_pool(4);
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let measure = async move |it| farleaf_membership::measure_status(&it, &addresses).await;
+        let (host, status) = cluster.network.spawn_task(measure);
+        for server in [ServerId(0), ServerId(1)] {
+            let host = (!is_cut_for_workers).then_some(host);
+            cluster.network.add_cut(Cut { host, server: Some(server), direction: None });
+        }
+        cluster.wait_until(|cluster| !cluster.network.is_host_running(host));
+        let status = status.take().unwrap().unwrap();
+        let actual = [status.is_stopped, status.lost_shards > 0, !status.has_partial_view];
+        assert!(actual == [is_cut_for_workers; 3] && !status.is_healthy(), "{status:?}");
+    }
+}
+
 /// In these seeds, a recovery is killed between the acceptance of its first change and the installation.
 #[test]
 fn a_recovery_finishes_one_whose_first_change_is_only_accepted() {
@@ -129,7 +147,8 @@ fn check_interrupted_recoveries(
     };
     let expected = run_recovery(&mut create_damaged_pool().0, FORCE);
     for (options, step) in [(FORCE, 61), (ACCEPT_LOSS, 11)] {
-        for verb_count in (FIRST_LEASE_VERB_COUNT..).step_by(step) {
+        let first_lease_counts = (0..FIRST_LEASE_VERB_COUNT).step_by(7);
+        for verb_count in first_lease_counts.chain((FIRST_LEASE_VERB_COUNT..).step_by(step)) {
             let (mut cluster, worker) = create_damaged_pool();
             if options.accept_loss {
                 run_recovery(&mut cluster, FORCE);
