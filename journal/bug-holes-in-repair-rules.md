@@ -41,13 +41,45 @@ The list has one more byte, and the header of a dump uses the lowest bit of its 
 **Tests.** `a_dump_that_is_newer_than_the_images_of_its_own_epoch_repairs_no_range`, `a_dump_keeps_a_file_that_is_newer_than_the_images_of_all_servers`, `a_streamed_dump_after_a_repair_lets_the_scheduled_dump_go_on`,
 `the_runbook_restores_every_key_after_a_rollback_to_old_images`, `the_times_of_dumps_increase_whatever_the_clocks_say`, and the unit tests of `repair.rs`
 
-**What remains.** A server that joins does not get the stored time. If all servers are replaced or emptied between two dumps, or an earlier release takes the later dump, the clocks alone order the two. A wrong clock then lets the older one win
-if the operator restores both. `the_times_of_dumps_increase_after_the_replacement_of_all_servers` is an expected failure. An admission could copy the word, but an earlier release that admits a server would not.
+## Two dumps with no common server
 
-## Open: a full pool can lack room for its repair
+**How it showed.** A server that joined did not get the stored time. On real processes, a dump came from a machine whose clock was an hour ahead, all four servers were replaced, every key was overwritten, and a second dump was taken.
+After a double loss, `restore --ranges` took the newer dump and then the older one, and 849 of 4,000 keys had old values. Every command exited with 0.
 
-The list stays in the pool until the acceptance, and takes 512 bytes for each range with the longest keys. Four shapes of full pools with keys of 255 bytes were tried. Those with values of up to 1,000 bytes were repaired, since a restore packs
+**Fix.** An admission copies the time. That is not enough, since commit `55b4b4f5` can admit a server too. But all servers cannot change within one epoch, and a dump has its epoch. So the configuration records the epoch of the dump
+that fills the lost ranges, in the spare bits of its time, and a second dump needs a later time and no earlier epoch. If the two disagree, the restore is refused, and `--abandon` lets the operator decide.
+The same script then left no old value, also if a program without the copy had replaced the servers.
+
+| Option | Why not |
+| --- | --- |
+| Order by the epoch alone | A recovery that trusts an evicted survivor reuses epochs, so an older dump can have the higher one. |
+| Take only the dump whose time the members have | It refuses the second newest dump when the newest is damaged. |
+| Store the epoch in metadata words of the members | It was built first. It needs two words and a lease, and is lost with the members. |
+
+**Cost.** An admission takes one more round trip.
+
+**Tests.** `the_times_of_dumps_increase_after_the_replacement_of_all_servers` and `a_dump_replaces_another_only_if_its_time_and_its_epoch_agree`
+
+## A full pool can lack room for its repair
+
+The list stays in the pool until the acceptance, and took 515 bytes for each range with the longest keys. Four shapes of full pools with keys of 255 bytes were tried. Those with values of up to 1,000 bytes were repaired, since a restore packs
 leaves more densely. With values of 3,000 bytes each lost value is a range of its own and nothing packs better, and the restore failed with a full pool. Nothing is lost, and the runbook adds a server first.
 
-Storing only the suffix of each fence would shrink the list, but release 0.6.0 has the same format level and would serve the lost keys of such a list as absent. It needs a new level, and was not built.
-`a_full_pool_with_long_keys_has_room_for_its_repair` is an expected failure.
+**Fix, for keys with common prefixes.** From format level 5 on, each fence of a list of several nodes omits the bytes that it shares with the previous one.
+
+These pools had 16,128 nodes and about 15,000 values of 3,000 bytes, and lost a third of their shards. A restore can take about 120 nodes more than the pool had used.
+
+| Keys of 255 bytes | Nodes of the list | Entries that did not fit |
+| --- | --- | --- |
+| 235 common bytes, plain list | 440 and 460 | 347 and 346 |
+| The same, compressed | 20 and 22 | None |
+| Random, compressed | 200 and 220 | 39 and 59 |
+| A counter and 247 constant bytes, compressed | 170 and 130 | 70 and 20 |
+
+**Open, for long keys that differ early.** Those do not compress. Three ways to make room were rejected:
+
+- Joining ranges makes the surviving keys between them unavailable, and brings their deleted neighbors back.
+- A restore that takes the whole reserve would leave no node for the deletes in other ranges.
+- A mark in the leaf instead of a range needs a new node format, and a check in every read.
+
+**Tests.** `a_full_pool_with_long_keys_has_room_for_its_repair` and `a_compressed_list_has_the_same_ranges_and_classes`. `a_full_pool_with_long_keys_that_share_no_prefix_has_room_for_its_repair` is an expected failure.

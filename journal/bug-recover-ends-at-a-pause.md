@@ -15,11 +15,22 @@ with "the pool is changing its configuration" or "no reply". The pool can then s
 
 None of 44 runs failed afterwards, nor of 74 more that also compared the keys.
 
-**Cost.** If a member hangs for good during a recovery, the error comes 10 s later. A server that is silent for 1 s at the start still counts as missing.
+**Cost.** If a member hangs for good during a recovery, the error comes 10 s later.
 
 **Tests.** `a_recovery_outlasts_a_pause_of_its_process` and `a_recovery_waits_for_a_survivor_that_pauses` sweep the moment of the pause, and each catches a seeded bug. No test depends on the revocation.
 
-## Open
+## A pause at the start, and a pause of `restore`
 
-An independent, model-run test of this fix paused `recover` for 2.5 s within its first 4 ms, and 7 of 40 runs failed with an unreachable server. No failure is repeated before the command has seen the pool. It also paused `restore` for 0.7 to 2.5 s,
-and 22 of 84 runs failed, mostly with a lost lease, since only a timeout is resumed. Both commands are safe to repeat. Neither case has a test.
+**Found by** an independent, model-run test of that fix.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With a pause of `recover` for 2.5 s in its first 4 ms, 7 of 40 runs failed with an unreachable server. | No failure was repeated before the command had seen the pool. | Silence is repeated. A refused connection still fails at once. |
+| A survivor that paused for over 1 s at the first lease was reported as missing, with the advice to remove its image. | Only servers that fell silent later were awaited. | Each silent server is awaited once, and the advice is first to bring it back. |
+| With pauses of 0.7 to 2.5 s, 22 of 84 restores failed, and a repetition starts from nothing. | Only the timeout of one of several loaders was resumed. | Each chunk, range delete and count starts again after a lost lease, up to 16 times, and after one timeout. |
+
+A repeated chunk is safe, because the configuration still names the restore that may write. One that was replaced or abandoned gets another error, which ends it.
+
+**Cost.** A recovery with a silent server takes 10 s longer, and so does one whose addresses all drop their packets. A restore into a pool that stays unavailable fails after two timeouts instead of one, and it copies each chunk once more in memory.
+
+**Tests.** The two sweeps above now begin at the first verb. `a_restore_resumes_after_stalls_and_an_eviction` covers files and streams.

@@ -265,7 +265,10 @@ fn the_newest_dump_fills_the_lost_ranges_in_any_order() {
     site.run("restore --ranges lost.json old.dump");
     let output = site.run("restore --ranges lost.json new.dump");
     let stored_count = current.keys().filter(|key| is_lost(key)).count();
-    assert!(output.starts_with(&format!("restored {stored_count} entries")), "{output}");
+    assert!(
+        output.starts_with(&format!("restored {stored_count} entries (from a file")),
+        "{output}"
+    );
     site.expect_refusal("restore --ranges lost.json old.dump", "from a newer dump");
     site.expect_refusal("restore --ranges lost.json undated.dump", "does not tell the age");
     site.run("recover --accept-loss");
@@ -584,6 +587,60 @@ fn a_restore_that_is_abandoned_stores_no_further_entry() {
     target.expect_refusal("restore index.dump", "--overwrite");
 }
 
+/// Each stall of all servers ends the leases of the restore while a chunk is in flight, and so does the eviction.
+#[test]
+fn a_restore_resumes_after_stalls_and_an_eviction() {
+    let entries = create_entries(60_000, 100);
+    let source = Site::start(3, &entries);
+    source.run("dump index.dump");
+    let path = source.directory.path().join("index.dump");
+    for is_stream in [false, true] {
+        let mut target = Site::start(4, &Entries::new());
+        let options = Options::new(list_addresses(&target.pool.nodes));
+        let options = options.with_threads(1).with_timeout(TIMEOUT);
+        let (nodes, mut block_count) = (&mut target.pool.nodes, 0);
+        let mut inject_fault = || {
+            block_count += 1;
+            match block_count {
+                1 | 2 => {
+                    nodes.iter_mut().for_each(|node| node.pause());
+                    thread::sleep(Duration::from_millis(1500));
+                    nodes.iter_mut().for_each(|node| node.resume());
+                }
+                4 => nodes[3].kill(),
+                _ => {}
+            }
+        };
+        let size = match is_stream {
+            true => {
+                let input = fs::File::open(&path).unwrap();
+                admin::restore_from_reader(&options, input, &Default::default(), |_| inject_fault())
+            }
+            false => admin::restore(&options, &path, |progress| {
+                if matches!(progress, admin::RestoreProgress::Loading { .. }) {
+                    inject_fault();
+                }
+            }),
+        };
+        assert_eq!(size.unwrap().entry_count, entries.len() as u64);
+        target.assert_entries(&entries);
+    }
+}
+
+#[test]
+fn status_reports_shards_as_lost_only_if_every_member_answers() {
+    let mut site = Site::start(3, &Entries::new());
+    let read_status = |site: &Site| {
+        String::from_utf8(run_to_exit(&mut site.create_command("status"), 1).stdout).unwrap()
+    };
+    site.pool.nodes[..2].iter_mut().for_each(|node| node.kill());
+    let text = read_status(&site);
+    assert!(text.contains("redundancy   UNREACHABLE") && !text.contains("LOST"), "{text}");
+    site.pool.nodes[..2].iter_mut().for_each(|node| node.restart().unwrap());
+    let text = read_status(&site);
+    assert!(text.contains("redundancy   LOST"), "{text}");
+}
+
 /// The last step of a dump joins the pool again, and one attempt to join ends after 10 s.
 #[test]
 fn a_dump_waits_for_its_timeout_if_the_pool_stops_after_the_last_page() {
@@ -603,26 +660,38 @@ fn a_dump_waits_for_its_timeout_if_the_pool_stops_after_the_last_page() {
     assert_eq!(size.unwrap().entry_count, 1);
 }
 
-/// See journal/bug-holes-in-repair-rules.md.
-#[test]
-#[should_panic(expected = "known issue: the list takes the room of the repair")]
-fn a_full_pool_with_long_keys_has_room_for_its_repair() {
+/// Fills a pool with the keys of `create_key`, loses two of its three servers, and requires a complete repair.
+fn check_repair_of_full_pool(mut create_key: impl FnMut() -> String) {
     let mut site = Site::start(3, &Entries::new());
-    let (client, mut random) = (site.pool.connect_client(), fastrand::Rng::with_seed(1));
+    let client = site.pool.connect_client();
     // Each lost value is a range with two long fences, and no packing makes a value smaller.
-    let mut create_entry = |_| (format!("{:k>255}", random.u64(..)), [1; 3000]);
-    while client.put_many((0..64).map(&mut create_entry)).is_ok() {}
+    while client.put_many((0..64).map(|_| (create_key(), [1; 3000]))).is_ok() {}
     client.close();
-    site.run("dump index.dump");
+    let dumped = site.run("dump index.dump");
     site.pool.nodes[..2].iter_mut().for_each(|node| node.kill());
     site.pool.nodes[..2].iter_mut().for_each(|node| node.restart().unwrap());
     let output = run_to_exit(&mut site.create_command("recover --json --force --accept-loss"), 1);
     site.write_file("lost.json", output.stdout);
     let output = site.create_command("restore --ranges lost.json index.dump").output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        !message.contains("the pool is full"),
-        "known issue: the list takes the room of the repair"
-    );
+    assert!(!message.contains("the pool is full"), "the list takes the room of the repair");
     assert!(output.status.success(), "{message}");
+    site.run("recover --accept-loss");
+    assert_eq!(site.run("dump repaired.dump"), dumped);
+}
+
+#[test]
+fn a_full_pool_with_long_keys_has_room_for_its_repair() {
+    let mut random = fastrand::Rng::with_seed(1);
+    check_repair_of_full_pool(|| format!("{:k>255}", random.u64(..)));
+}
+
+/// See journal/bug-holes-in-repair-rules.md. The number of lost values varies, and a repair with few of them fits.
+#[test]
+#[should_panic(expected = "the list takes the room of the repair")]
+fn a_full_pool_with_long_keys_that_share_no_prefix_has_room_for_its_repair() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..5 {
+        check_repair_of_full_pool(|| (0..255).map(|_| random.alphanumeric()).collect());
+    }
 }
