@@ -7,4 +7,4 @@ An independent, model-run check of what the deployment files assume found both c
 
 `tests/deploy/alerts.test.yml` shows all four alerts, of which none fired before.
 
-The same check found four faults by reading, and none of their fixes has been run. The units used `%d`, which needs systemd 251, and now use its variable. A disk must be mounted below `/var/lib/private`, which the manual now says. The pods of `serve` now keep listening for 5 s after their deletion. The delay of their restarts after a long outage remains, and the manual has the command that ends it.
+The same check found four faults by reading, and none of their fixes has been run, as the manual says. `systemd-analyze verify` of systemd 252 accepts both units. The units used `%d`, which needs systemd 251, and now use its variable. A disk must be mounted below `/var/lib/private`, which the manual now says. The pods of `serve` now keep listening for 5 s after their deletion. The delay of their restarts after a long outage remains, and the manual has the command that ends it.

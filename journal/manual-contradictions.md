@@ -1,0 +1,37 @@
+# Contradictions in the manual, and promises that a rewrite dropped
+
+**Found by** an independent, model-run review of commit `55b4b4f5`, which listed every promise of the manual. Each finding was then compared with the present pages and code.
+
+Where two pages disagree, the product should keep the stronger promise. No row below needed a change of the code. A page was weakened only if the cause is a known issue or a recorded decision, which it then links.
+
+| Subject | Disagreement | Outcome |
+| --- | --- | --- |
+| Locks are free within 2 s | Only the guarantees had the conditions. | The other pages link them. The cause is in the [known issues](../docs/known-issues.md#exceeded-bounds). |
+| An operation applies whole | Loads, range deletes, `put_many` and `DEL` of several keys do not. | The promise names single-key writes and batches, as in 0.5.0, and the exceptions are in one place. |
+| No answer depends on a clock | A forced recovery and a closed connection do. | The guarantees name both again. |
+| A closed connection ends its commands | The reference allows 1.2 timeouts, where 0.5.0 said one. | The guarantees have that bound, and link D2, D10 and D14. The fifth is the time in which a write in flight learns its outcome, which 0.5.0 had too. |
+| One disk may drop synced writes | With a second fault, old values are served. | The promise says that this is the one tolerated loss. D3 has the trigger and the damage. |
+| A recovery serves no replaced value | It does with `--force --accept-loss`, and a dump brings old values back. | The invariant names both decisions of the operator. |
+| A rolling restart fails no request | The manual said "normally". | It makes the promise, and links A9 for slow syncs. |
+| A pool that has lost a server can be dumped, and only writes wait | Not with shards without a backup | All pages link that runbook or A1. |
+| Only a write in its commit has an unknown outcome | So can a delegated one, and RESP has two more cases. | The guide names all of them. |
+| Deletes go on in a full pool | On real processes, 40 of 40 transactions of two deletes were refused in a full pool. | Both pages say that deletes outside a batch go on. A batch stores an envelope for each key, and [must not take the reserve](bug-batches-use-the-reserve.md). |
+| A memory server has four verbs and a few calls | It also has snapshots and a redo log. | Its page and the README say so. |
+| 15 million operations per second on 12 memory servers | The sizing needs 15, and the runs had 24. | The pages agree with each other, and the README says that the goal is not met. |
+| The memory limit is the capacity plus 1 GiB | Snapshots take half of the spare memory by default. | The rule is 2 GiB, which the manifest already had. |
+| A reader takes no lock, and cannot starve | It takes one after repeated misses, and rolling deletes can delay it. | The page has both exceptions, and links S9. |
+| Text keys cost as much as binary ones, and a late holder catches up | Only lookups do, and only below the rate of one core. | These are entries of the changelog, whose limits are L7, L10 and L12. |
+| `--timeout` bounds each operation | A write in flight gets more time. | The reference says so. |
+| `recover` does not change a pool with all members | It accepts a loss there, and restores backups. | The reference and the API say so. |
+| `serve` exits while the pool is unreachable | It does so only at its start. | The unit had been corrected. |
+| A copy of an image is refused | Not in D4 and D6 | The page links both. |
+| An overloaded machine evicts nobody | A throttled memory server is evicted. | The promise is about accusers. It is in the guarantees again, with that limit. |
+| An unknown outcome is settled within 2 s of a crash | Dropped | **Not restored.** No test checks it. The documented steps after such an outcome need only the order of writes. |
+| A load counts as a later write | Dropped | Restored. `late_writes.rs` tests it. |
+| A failed memory server adds 0.6 s to the 2 s, and the sweep inspects 80 nodes per second | Dropped | **Not restored.** Both were measurements. The [first](bug-conditions-of-lock-bound.md) depends on the round trip, and the sweep now slows down when it is idle or congested. |
+| A worker keeps hot leaves only below 50 ms of delay, or eight times that of the others | It became "moderately slow". | Restored. The constants are unchanged. |
+| Old values need a rollback or a forced recovery | The redo log added dropped writes with a second fault. | That is D3. Release 0.5.0 lost all data of a crashed server instead. |
+| Rates within a p99 of 10 ms | Later runs were slower. | They are measurements, and the benchmarks name the commit of each. |
+| Every change passes 2,000 seeds | Dropped | Restored. CI runs them. |
+| A pool resumes by itself beside an empty member, if the others have restarted or it has only two | It needs `recover`. | That stays, because it [served old data](bug-second-pool-beside-empty-server.md) or [formed two pools](bug-exchanged-addresses.md). The changelog has both. |
+| A dump succeeds however much changes, and a stream survives a lost server | Only with `--no-snapshot` | That stays, because the dump [would look consistent and not be](snapshots.md). The changelog has it. |
