@@ -6,17 +6,19 @@
 mod extent;
 mod open_shards;
 mod scarcity;
+mod search_limit;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Notify, Purpose, Semaphore, Timestamp};
+use farleaf_fabric::{Notify, Purpose, SeededBug, Semaphore, Timestamp};
 use futures::future::join_all;
 
 use self::open_shards::OpenShards;
 use self::scarcity::Scarcity;
+use self::search_limit::{MAX_SAMPLE_TABLES, RecentTables, get_sample_size};
 use crate::layout::{GROUP_NODES, NodeId, Pointer};
 use crate::lock::{Lock, PostedLock};
 use crate::lock_list::TableIntent;
@@ -36,7 +38,7 @@ const TIDY_INTERVAL: Duration = Duration::from_millis(250);
 /// The stock of spare nodes covers the demand of this long, or of `STOCK_ROUND_TRIPS`.
 const STOCK_DURATION: Duration = Duration::from_millis(25);
 const STOCK_ROUND_TRIPS: u32 = 24;
-/// After a search of all tables has failed, allocations fail without one for this long.
+/// After a search has failed, allocations fail without one for this long.
 const FULL_DURATION: Duration = Duration::from_millis(100);
 /// The same for the tables that have no replica on an avoided member.
 const OTHERS_FULL_DURATION: Duration = Duration::from_secs(10);
@@ -116,6 +118,7 @@ pub struct Allocator {
     /// While tables have deficits, the claims of this session run one at a time.
     deficit_permit: Rc<Semaphore>,
     open_shards: OpenShards,
+    recent_tables: RecentTables,
     changed: Notify,
 }
 
@@ -134,6 +137,7 @@ impl Allocator {
             others_full_until: Cell::default(),
             scarcity: Scarcity::default(),
             deficit_permit: Semaphore::new(1),
+            recent_tables: RecentTables::default(),
             changed: Notify::default(),
         });
         allocator
@@ -239,7 +243,10 @@ impl Allocator {
     /// Frees the nodes that are still allocated under these generations.
     pub async fn free_nodes(&self, pointers: &[Pointer]) {
         let tables = group_by_table(pointers, NodeState::Free);
-        let free = |(table, changes)| self.session.set_node_states(table, changes, None);
+        let free = async |(table, changes)| {
+            self.session.set_node_states(table, changes, None).await;
+            self.recent_tables.add_table(table);
+        };
         join_all(tables.into_iter().map(free)).await;
         self.record_freed_nodes();
     }
@@ -301,7 +308,11 @@ impl Allocator {
         // An allocation above that limit still gets a whole claim in each refill.
         let stock_count = self.stock.borrow().len();
         let min_count = self.shortage.get().saturating_sub(stock_count).clamp(1, MAX_CLAIM_NODES);
-        let count = count.saturating_sub(stock_count).max(min_count);
+        let mut count = count.saturating_sub(stock_count).max(min_count);
+        // Each claim has a search of its own, and in a full pool all of them would fail.
+        if self.scarcity.failed_at.get().is_some() {
+            count = count.min(MAX_CLAIM_NODES);
+        }
         let claim = async |start: usize| {
             let commit_count = self.scarcity.commit_count.get();
             match self.claim_nodes((count - start).min(MAX_CLAIM_NODES), RESERVED_NODES).await {
@@ -369,6 +380,7 @@ impl Allocator {
             pointers
         };
         let pointers = self.session.update_table(table_node, claim).await;
+        self.recent_tables.add_table(table_node);
         self.close_claims(table_node, count - pointers.len());
         let nodes = pointers.into_iter().map(|pointer| self.start_lock(pointer)).collect();
         self.finish_locks(nodes).await.into_iter().flatten().collect()
@@ -443,7 +455,8 @@ impl Allocator {
 
     /// Reads the used counts of ever more tables of the first `shard_count` shards, from a random start, until they have `min_total` free
     /// nodes beyond their deficits, and returns one with room. A table whose shard is being copied or moved is the last
-    /// choice, since a claim waits for it. Returns `None` early if more shards should be opened.
+    /// choice, since a claim waits for it. Returns `None` early if more shards should be opened. A search that leaves
+    /// the whole reserve reads at most a [sample](search_limit), and one that may use the reserve goes on to the last table.
     async fn search_shards(
         &self,
         shard_count: usize,
@@ -453,7 +466,14 @@ impl Allocator {
         min_total: usize,
     ) -> Option<TableChoice> {
         let geometry = self.session.lease.configuration.geometry;
-        let table_count = (geometry.get_first_node(shard_count).0 / GROUP_NODES) as usize;
+        let end_node = geometry.get_first_node(shard_count);
+        let table_count = (end_node.0 / GROUP_NODES) as usize;
+        let is_sample = reserve == RESERVED_NODES
+            && !self.session.fabric.has_bug(SeededBug("search-all-tables"));
+        let max_read_count = match is_sample {
+            true => get_sample_size(self.session.directory.get_live_count()),
+            false => usize::MAX,
+        };
         let first = self.session.fabric.choose_index(table_count);
         // A stride that is a large prime visits every table, and different shards in turn.
         let get_table = |step: usize| {
@@ -462,10 +482,21 @@ impl Allocator {
         };
         let (mut probed_count, mut best, mut has_foreign_claims) = (0, None, false);
         let (mut total, mut deficit, mut usable_count, mut choice) = (0, 0, 0, None);
-        while probed_count < table_count {
-            let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
+        let mut recent_tables = Vec::new();
+        while probed_count < table_count && usable_count < max_read_count {
+            let step_count = (probed_count * 3 + PROBE_COUNT).min(max_read_count - usable_count);
+            let end = (probed_count + step_count.min(MAX_SAMPLE_TABLES)).min(table_count);
+            // The first round is enough unless the pool is nearly full. The second also reads the recent tables.
+            let mut added_tables = Vec::new();
+            if probed_count == PROBE_COUNT && table_count > max_read_count {
+                added_tables = self.recent_tables.list_tables(end_node);
+                added_tables.retain(|&table| (0..PROBE_COUNT).all(|it| get_table(it) != table));
+                recent_tables.clone_from(&added_tables);
+            }
             let probe = |table| (table, self.session.read(table, 0, 8));
-            let tables = (probed_count..end).map(get_table);
+            let tables =
+                (probed_count..end).map(get_table).filter(|it| !recent_tables.contains(it));
+            let tables = tables.chain(added_tables);
             let is_usable = |&table: &NodeId| {
                 self.session.has_backup(table)
                     && (includes_avoided || !self.session.is_node_avoided(table))
@@ -543,6 +574,7 @@ impl Allocator {
         let (settled_count, freed_count) = self.session.update_table(table_node, settle).await;
         if freed_count > 0 {
             self.scarcity.unwritten_count.update(|count| count - freed_count);
+            self.recent_tables.add_table(table_node);
             self.record_freed_nodes();
         }
         self.close_claims(table_node, settled_count);

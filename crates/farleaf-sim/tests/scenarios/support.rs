@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug};
-use farleaf_membership::{RecoveryError, replace_server};
-use farleaf_pool::layout::{Geometry, NodeId};
+use farleaf_membership::{Configuration, RecoveryError, observe, replace_server};
+use farleaf_pool::layout::{GROUP_NODES, Geometry, NodeId};
+use farleaf_pool::table::GROUP_CAPACITY;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId, ServerId};
 use farleaf_tree::{
@@ -119,6 +121,62 @@ pub fn visit_lock_words(cluster: &Cluster, node: NodeId, mut visit: impl FnMut(&
             visit(&memory.get_words(address, 8).unwrap()[0]);
         }
     }
+}
+
+/// Nodes that the first words of the allocation tables count as used although they are free. They fill a pool of any size.
+pub struct Ballast(Vec<(NodeId, u64)>);
+
+impl Ballast {
+    /// Leaves at most `free_count` nodes free in each table. No commit to a table may be running.
+    pub fn fill_tables(cluster: &mut Cluster, free_count: u32) -> Self {
+        let configuration = read_configuration(cluster);
+        let end = configuration.geometry.get_first_node(configuration.shards.len());
+        let fill_table = |table| {
+            let words = list_count_words(cluster, &configuration, table);
+            let used_count = words[0].load(Relaxed) as u32;
+            let added_count = u64::from((GROUP_CAPACITY - free_count).saturating_sub(used_count));
+            words.iter().for_each(|word| _ = word.fetch_add(added_count, Relaxed));
+            (table, added_count)
+        };
+        Self((0..end.0).step_by(GROUP_NODES as usize).map(NodeId).map(fill_table).collect())
+    }
+
+    /// Returns the number of tables that are still filled.
+    pub fn get_table_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Restores the counts of the last `table_count` filled tables. No commit to a table may be running.
+    pub fn free_tables(&mut self, cluster: &mut Cluster, table_count: usize) {
+        let configuration = read_configuration(cluster);
+        for (table, added_count) in self.0.split_off(self.0.len() - table_count) {
+            let words = list_count_words(cluster, &configuration, table);
+            words.iter().for_each(|word| _ = word.fetch_sub(added_count, Relaxed));
+        }
+    }
+}
+
+fn read_configuration(cluster: &mut Cluster) -> Rc<Configuration> {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.run_task(async move |fabric| {
+        let lease = observe(&fabric, &addresses).await.unwrap();
+        lease.release().await;
+        lease.configuration.clone()
+    })
+}
+
+/// Returns the first word of `table` on its primary and on its backup.
+fn list_count_words<'a>(
+    cluster: &'a Cluster,
+    configuration: &Configuration,
+    table: NodeId,
+) -> [&'a AtomicU64; 2] {
+    let shard = &configuration.shards[configuration.geometry.get_shard(table)];
+    [shard.primary, shard.backup].map(|replica| {
+        let address = &configuration.members[usize::from(replica.member)].address;
+        let memory = cluster.network.get_memory(ServerId::from_address(address).unwrap()).unwrap();
+        &memory.get_words(configuration.geometry.locate_image(replica.extent, table), 8).unwrap()[0]
+    })
 }
 
 pub fn cycle_power(cluster: &mut Cluster, server: ServerId) {
