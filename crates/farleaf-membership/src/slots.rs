@@ -17,11 +17,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::control::{Call, LeaseInfo};
+use farleaf_fabric::control::{Call, LeaseInfo, LeaseTable};
 use farleaf_fabric::{Epoch, LeaseId, SeededBug};
 use futures::future::try_join_all;
 
-use super::contact::{list_leases, send_call};
+use super::contact::{count_live_leases, list_leases, send_call};
 use super::error::JoinError;
 use super::joiner::{Joiner, MAX_RETRY_DELAY};
 use super::lease::Lease;
@@ -67,6 +67,16 @@ impl Lease {
     /// Returns whether a lease that opened in `epoch` is released without [`RELEASE_DELAY`] at `usage`.
     pub fn skips_release_delay(&self, epoch: Epoch, usage: SlotUsage) -> bool {
         usage >= SlotUsage::High && epoch < self.configuration.epoch
+    }
+
+    /// Returns whether a planned change waits under the seeded bug `change-awaits-slots`: the first member, which has
+    /// `table`, lists a lease of an earlier epoch, and lacks the slots for the rest of a round of moves and for an eviction.
+    pub(super) fn lacks_slots_for_change(&self, table: &LeaseTable) -> bool {
+        let epoch_count = if self.configuration.has_moves() { 2 } else { 4 };
+        table.leases.iter().any(|lease| lease.epoch < self.configuration.epoch)
+            && self.configuration.has_all_backups()
+            && table.leases.len() + epoch_count * count_live_leases(table)
+                > self.scratch_slot_count as usize
     }
 }
 

@@ -205,6 +205,11 @@ impl Upkeep {
 
     async fn run_ballot(&self) -> Result<Option<Rc<Configuration>>, JoinError> {
         let Some(change) = self.proposal.borrow().clone() else { return Ok(None) };
+        if self.lease.fabric.has_bug(SeededBug("change-awaits-slots"))
+            && self.lease.lacks_slots_for_change(&*self.transfers.lease_tables.get_table(0).await?)
+        {
+            return Ok(None);
+        }
         self.lease.to_partial().decide_next(Some(&change)).await
     }
 

@@ -12,7 +12,7 @@ use farleaf_fabric::{Fabric, LeaseId, Timestamp};
 use farleaf_history::{History, Interval};
 use farleaf_tree::{
     Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error, KeyRange, Request,
-    Response, SnapshotEnd, Statistics, format_pool,
+    Response, SnapshotEnd, Statistics, Write, format_pool,
 };
 use futures::channel::oneshot;
 
@@ -111,6 +111,8 @@ pub struct Cluster {
     last_stamp: u64,
     counts: OutcomeCounts,
     pub(crate) has_submitted_batch: bool,
+    /// Whether a delete or a range delete that fails with `PoolFull` is a broken promise.
+    pub(crate) checks_refused_deletes: bool,
 }
 
 impl Cluster {
@@ -135,6 +137,7 @@ impl Cluster {
             last_stamp: 0,
             counts: OutcomeCounts::default(),
             has_submitted_batch: false,
+            checks_refused_deletes: false,
         }
     }
 
@@ -374,7 +377,18 @@ impl Cluster {
         match &completion.result {
             Err(error @ Error::SnapshotEnded(SnapshotEnd::InvalidNode)) => panic!("{error}"),
             Ok(_) => self.counts.acknowledged += 1,
-            Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull)) => self.counts.pool_full += 1,
+            Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull)) => {
+                let is_delete = matches!(
+                    pending.request,
+                    Request::Write(Write { value: None, .. }) | Request::DeleteRange(_)
+                );
+                assert!(
+                    !(is_delete && self.checks_refused_deletes),
+                    "progress: {completion:?} for {:?}",
+                    pending.request
+                );
+                self.counts.pool_full += 1;
+            }
             Err(Error::NotApplied(Cause::NoBackup) | Error::Incomplete(Cause::NoBackup)) => {
                 self.counts.no_backup += 1
             }

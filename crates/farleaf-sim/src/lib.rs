@@ -31,6 +31,7 @@ mod required_event;
 mod run;
 mod runner;
 mod scale;
+mod starvation;
 mod workload;
 mod zones;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_memory::PlannedStop;
-use farleaf_tree::{Completion, Error, Request, Response};
+use farleaf_tree::{Cause, Completion, Error, Request, Response};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
@@ -127,6 +127,13 @@ impl Load {
         cluster.take_completions().for_each(|completion| self.add_completion(completion));
     }
 
+    /// Returns the request of each timeout in `completions` that [`Load::run_requests`] has added.
+    /// It needs `overwrites_unknown_outcomes`, and omits the reads of snapshots.
+    pub(crate) fn list_timed_out_requests(&self) -> Vec<Request> {
+        let timeouts = self.completions.iter().filter(|it| has_timed_out(&it.result));
+        timeouts.filter_map(|it| Some(self.submitted.get(&it.tag)?.1.clone())).collect()
+    }
+
     /// A snapshot goes to the workload instead, which releases it.
     fn add_completion(&mut self, completion: Completion) {
         match completion.result {
@@ -176,4 +183,14 @@ impl Load {
             }
         }
     }
+}
+
+/// Returns whether `result` is a timeout with any outcome.
+pub(crate) fn has_timed_out(result: &Result<Response, Error>) -> bool {
+    matches!(
+        result,
+        Err(Error::NotApplied(Cause::Timeout)
+            | Error::OutcomeUnknown(Cause::Timeout)
+            | Error::Incomplete(Cause::Timeout))
+    )
 }

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use farleaf_fabric::{FormatLevel, SeededBug, Timestamp};
 use farleaf_membership::{LossEffect, Status, upgrade_pool};
-use farleaf_tree::{Cause, Error, Request, Response, SnapshotEnd};
+use farleaf_tree::{Cause, EngineOptions, Error, Request, Response, SnapshotEnd};
 use fastrand::Rng;
 
 use crate::cluster::{Cluster, OutcomeCounts};
 use crate::fault::{Fault, FaultClass, Injection, choose_crash};
 use crate::health::LOCK_RECOVERY_TIME;
-use crate::load::Load;
+use crate::load::{Load, has_timed_out};
 use crate::network::DiskOptions;
 use crate::plan::Plan;
 use crate::requests::create_delete;
+use crate::starvation::{check_starvation, permits_starvation_check};
 use crate::workload::atomic::AtomicShape;
 use crate::workload::choose;
 
@@ -116,6 +117,7 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         recovered_epoch: 0,
         eviction_window: None,
     };
+    run.cluster.checks_refused_deletes = true;
     run.load.overwrites_unknown_outcomes = true;
     run.load.workload.atomic_shape = atomic_shape;
     if plan.late_zone_count > 0 {
@@ -146,6 +148,9 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     run.cluster.network.options.server_link = None;
     run.cluster.network.options.min_checkpoint_time = Duration::ZERO;
     run.check_liveness(plan.cluster.engine.timeout);
+    if permits_starvation_check(&plan.cluster.network) {
+        check_starvation(&mut run.cluster, &mut run.random);
+    }
     if atomic_shape.transfer_percent > 0 {
         run.cluster.submit(run.cluster.get_workers()[0], atomic_shape.create_audit());
     }
@@ -420,26 +425,48 @@ impl Run {
         // A batch blocks its keys for five writes in a row, and for as long as its owner stalls.
         let may_time_out = match self.load.workload.atomic_shape.has_batches() {
             true => timeout < LOCK_RECOVERY_TIME.max(5 * min_timeout),
-            false => timeout < min_timeout,
+            false => timeout < min_timeout.min(EngineOptions::default().timeout),
         };
         let mut timeout_count = 0;
         for completion in &self.load.completions {
-            match completion.result {
-                Ok(_)
-                | Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull) | Error::NotInteger) => {
-                }
-                Err(
-                    Error::SnapshotEnded(SnapshotEnd::OutOfMemory)
-                    | Error::NotApplied(Cause::TooManySnapshots),
-                ) => {}
-                Err(
-                    Error::NotApplied(Cause::Timeout)
-                    | Error::OutcomeUnknown(Cause::Timeout)
-                    | Error::Incomplete(Cause::Timeout),
-                ) if may_time_out => timeout_count += 1,
-                _ => panic!("progress: {completion:?} after the last fault"),
+            if may_time_out && has_timed_out(&completion.result) {
+                timeout_count += 1;
+            } else {
+                assert!(
+                    is_served(&completion.result),
+                    "progress: {completion:?} after the last fault"
+                );
             }
         }
         assert!(timeout_count < FINAL_REQUESTS, "progress: every request timed out");
+        if timeout_count > 0 {
+            self.repeat_timed_out_requests();
+        }
     }
+
+    /// Requires that a further worker serves each request that has timed out, one at a time and within the default timeout.
+    fn repeat_timed_out_requests(&mut self) {
+        self.cluster.engine_options.timeout = EngineOptions::default().timeout;
+        let worker = self.cluster.connect_worker();
+        for request in self.load.list_timed_out_requests() {
+            let result = self.cluster.execute(worker, request);
+            assert!(
+                is_served(&result),
+                "progress: {result:?} for a repetition after the last fault"
+            );
+        }
+    }
+}
+
+/// Returns whether `result` is a success, or a refusal that needs no fault.
+fn is_served(result: &Result<Response, Error>) -> bool {
+    matches!(
+        result,
+        Ok(_)
+            | Err(Error::PoolFull
+                | Error::Incomplete(Cause::PoolFull)
+                | Error::NotInteger
+                | Error::SnapshotEnded(SnapshotEnd::OutOfMemory)
+                | Error::NotApplied(Cause::TooManySnapshots))
+    )
 }

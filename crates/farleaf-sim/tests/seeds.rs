@@ -160,3 +160,21 @@ fn seeds_catch_a_log_without_backpressure() {
     });
     assert!(!run_seeds(seeds, Some(SeededBug("no-log-backpressure"))).failures.is_empty());
 }
+
+/// journal/bug-large-fleet-stops-writes.md
+#[test]
+fn seeds_catch_a_change_that_waits_for_slots() {
+    let seeds = (0..MAX_SEEDS).filter(|&seed| {
+        let (plan, _) = Plan::from_seed(seed);
+        (8..=12).contains(&plan.worker_count)
+    });
+    assert!(!run_seeds(seeds, Some(SeededBug("change-awaits-slots"))).failures.is_empty());
+}
+
+/// journal/bug-high-key-in-backlog.md
+#[test]
+fn seeds_catch_a_write_that_starves_behind_lower_keys() {
+    search_quick_seeds(SeededBug("commit-lowest-keys-only"), |plan| {
+        plan.cluster.network.disk.is_none()
+    });
+}

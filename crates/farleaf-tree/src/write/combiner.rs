@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use farleaf_fabric::{Purpose, Semaphore, Timestamp, prefetch};
+use farleaf_fabric::{Purpose, SeededBug, Semaphore, Timestamp, prefetch};
 use futures::future::join;
 use smallvec::SmallVec;
 
@@ -274,7 +274,10 @@ impl Combiner {
             let layers = (&*self.committer.responder, &*self.structure.locks, &*self.queues);
             let mut later = watermark.take_later_operations(layers, guard, operations);
             let (order, now) = (&self.structure.locks.order, self.fabric.get_time());
-            let overdue_count = postponement.move_overdue_first(operations, now);
+            let overdue_count = match self.fabric.has_bug(SeededBug("commit-lowest-keys-only")) {
+                true => 0,
+                false => postponement.move_overdue_first(operations, now),
+            };
             let count_reachable =
                 |operations| HotRange::count_reachable(state, operations, Operation::get_probe);
             let mut reachable_count = count_reachable(&operations[..overdue_count]);
