@@ -23,4 +23,8 @@
 
 **Cost.** The claims of a lease that is released unsettled wait for the sweep if their settler loses its session. After an early release, a recovery from a second loss no longer knows whether that lease was revoked, as was already so after 3 s.
 
-**Tests.** `large_fleet/slots.rs` has the proportions of 1,600 and of 3,072 workers. The random seeds give a large fleet 2.5 slots per worker, and 3 of the first 29 then failed on the old code. The test that required the wait for slots is gone with it.
+**Tests.** `large_fleet/slots.rs` has the proportions of 1,600 and of 3,072 workers. The random seeds give a large fleet 2.5 slots per worker, and 3 of the first 29 then failed on the old code. The test that required the wait for slots is gone with it. The seeded bug `change-awaits-slots` restores that wait, and `seeds_catch_a_change_that_waits_for_slots` requires that a seed finds it.
+
+**A blocked merge.** The review also predicted that `add` never finishes in a full pool, if an ended lease has claimed a leaf whose merge needs a node. With the old wait, that case took over 6 s instead of 1.5 s, but it finished:
+the first recoverer that tries the merge takes the claim over and ends it, so the settlement of the next epoch does not wait for the merge. No change waits for a settlement any more.
+`a_blocked_merge_in_a_full_pool_delays_no_addition` covers it.

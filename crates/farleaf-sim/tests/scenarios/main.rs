@@ -69,6 +69,7 @@ mod repairs;
 mod restores;
 mod resumption;
 mod retention;
+mod roll_forward;
 mod salvage;
 mod scale;
 mod scarce_nodes;

@@ -1,17 +1,20 @@
 //! Changes of the configuration while each worker has claimed nodes, and the slots suffice for few epochs or only one.
 
+use farleaf_fabric::SeededBug;
 use farleaf_membership::add_server;
-use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent, ServerId};
+use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::{Cluster, Crash, Cut, HostId, RequiredEvent, ServerId};
+use farleaf_tree::{Entries, Request};
 
 use super::{Duration, SECOND};
-use crate::support::{create_options, load_entries};
+use crate::support::{Ballast, create_key, create_options, execute_all, load_entries};
 
 /// The proportions of 1,600 and of 3,072 workers in 4,096 slots.
 const WORKER_COUNTS: [usize; 2] = [50, 96];
 const SLOT_COUNT: u32 = 128;
 /// The promise for the loss of a zone.
 const MAX_LATENCY: Duration = Duration::from_secs(3);
+const MERGE_KEY_COUNT: u64 = 48;
 
 struct Writers {
     cluster: Cluster,
@@ -20,13 +23,17 @@ struct Writers {
 }
 
 impl Writers {
-    fn start(worker_count: usize, slot_count: u32) -> Self {
-        let mut options = create_options(Some(8), (worker_count as u64 / 4).max(32));
+    fn create_cluster(slot_count: u32, capacity_mib: u64) -> Cluster {
+        let mut options = create_options(Some(8), capacity_mib);
         (options.server_count, options.network.zone_count) = (6, 3);
         options.network.jitter_percent = 50;
         options.network.memory.scratch_slot_count = slot_count;
         options.network.memory.scratch_slot_bytes = (256 << 10).max(512 * slot_count);
-        let mut cluster = Cluster::new(1, options);
+        Cluster::new(1, options)
+    }
+
+    fn start(worker_count: usize, slot_count: u32) -> Self {
+        let mut cluster = Self::create_cluster(slot_count, (worker_count as u64 / 4).max(32));
         let workers = cluster.connect_workers(worker_count);
         load_entries(&mut cluster, workers[0], 0..100);
         let mut writers = Self { cluster, workers, round: 0 };
@@ -35,6 +42,19 @@ impl Writers {
             let put = create_put(&(index as u32).to_be_bytes(), b"");
             writers.cluster.execute(writers.workers[index], put).unwrap();
         }
+        writers.run_round(false);
+        writers
+    }
+
+    /// As [`Writers::start`], but the keys are loaded before the workers join, which takes far less virtual time.
+    fn start_after_load(worker_count: usize, slot_count: u32) -> Self {
+        let mut cluster = Self::create_cluster(slot_count, 128);
+        let (loader, mut entries) = (cluster.connect_worker(), Entries::default());
+        (0..worker_count as u32).for_each(|index| entries.push(&index.to_be_bytes(), b""));
+        execute_all(&mut cluster, loader, [Request::Load(entries)]);
+        let mut workers = cluster.connect_workers(worker_count - 1);
+        workers.push(loader);
+        let mut writers = Self { cluster, workers, round: 0 };
         writers.run_round(false);
         writers
     }
@@ -157,10 +177,88 @@ fn ended_leases_with_locks_are_released_after_an_eviction_that_finds_all_slots_t
     cluster.finish();
 }
 
+/// Returns a pool without a free node, in which the lease of a killed worker has claimed a leaf whose merge needs a node.
+/// The proportions are those of 896 workers in 4,096 slots.
+fn create_blocked_merge(seeded_bug: Option<SeededBug>) -> (Cluster, Ballast) {
+    let mut options = create_options(None, 8);
+    (options.network.memory.scratch_slot_count, options.network.seeded_bug) = (64, seeded_bug);
+    let mut cluster = Cluster::new(1, options);
+    let [writer, merger] = [(); 2].map(|()| cluster.connect_worker());
+    let store_values = |cluster: &mut Cluster| {
+        for index in 0..MERGE_KEY_COUNT {
+            execute_all(cluster, writer, [create_put(&create_key(index), &[1; 300])]);
+        }
+    };
+    store_values(&mut cluster);
+    let mut deleted_indexes = (0..MERGE_KEY_COUNT).filter(|index| index % 8 != 0);
+    let has_marked = |it: &Cluster| {
+        it.network.get_fabric(merger).get_event_counts().contains_key("merge_marked")
+    };
+    while !cluster.run_until(SECOND / 50, has_marked) {
+        cluster.submit(merger, create_delete(&create_key(deleted_indexes.next().unwrap())));
+    }
+    // The marked leaf and its sibling grow again.
+    let cut = Cut { host: Some(merger), ..Cut::default() };
+    cluster.network.add_cut(cut);
+    store_values(&mut cluster);
+    // The writer returns its spare nodes.
+    cluster.close_worker(writer);
+    cluster.wait_for_exit(&[writer]);
+    let ballast = Ballast::fill_tables(&mut cluster, 0);
+    cluster.network.heal_cut(cut);
+    cluster.wait_until(|it| it.network.get_event_count("pool_full") > 0);
+    cluster.kill_host(merger, Crash::Immediate);
+    cluster.connect_workers(14);
+    cluster.wait_until(|it| it.network.get_event_count("merge_wait_timed_out") > 0);
+    (cluster, ballast)
+}
+
+fn add_server_beside_blocked_merge(seeded_bug: Option<SeededBug>) {
+    let (mut cluster, mut ballast) = create_blocked_merge(seeded_bug);
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let address = cluster.network.add_server().get_address();
+    let (host, result) =
+        cluster.network.spawn_task(async move |it| add_server(&it, &addresses, &address).await);
+    let has_finished = cluster.run_until(MAX_LATENCY, |it| !it.network.is_host_running(host));
+    assert!(has_finished, "the addition has not finished");
+    result.take().unwrap().unwrap();
+    cluster.wait_for_recovery();
+    // The writes to the frozen leaf follow its merge, which takes a node of the new shards.
+    let worker = cluster.get_workers()[0];
+    execute_all(
+        &mut cluster,
+        worker,
+        (0..MERGE_KEY_COUNT).map(|index| create_put(&create_key(index), b"")),
+    );
+    let table_count = ballast.get_table_count();
+    ballast.free_tables(&mut cluster, table_count);
+    cluster.finish();
+}
+
+#[test]
+fn a_blocked_merge_in_a_full_pool_delays_no_addition() {
+    add_server_beside_blocked_merge(None);
+}
+
+#[test]
+#[should_panic = "the addition has not finished"]
+fn an_addition_that_waits_for_ended_leases_is_detected() {
+    add_server_beside_blocked_merge(Some(SeededBug("change-awaits-slots")));
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn a_fleet_of_768_workers_in_1024_slots_writes_during_each_change() {
     let mut writers = Writers::start(768, 1024);
+    writers.add_server();
+    writers.restart_server();
+    writers.lose_zone();
+}
+
+#[test]
+#[ignore = "takes an hour: cargo test -p farleaf-sim --test scenarios -- --ignored 3072_workers"]
+fn a_fleet_of_3072_workers_in_4096_slots_writes_during_each_change() {
+    let mut writers = Writers::start_after_load(3072, 4096);
     writers.add_server();
     writers.restart_server();
     writers.lose_zone();
