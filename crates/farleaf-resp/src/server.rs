@@ -53,7 +53,8 @@ impl Server {
         let timeout = options.client.get_timeout();
         options.client = (options.client.with_outcome_timeout(timeout / OUTCOME_TIMEOUT_DIVISOR))
             .with_connect_timeout(timeout.max(MIN_CONNECT_TIMEOUT))
-            .with_shared_pool_identity();
+            .with_shared_pool_identity()
+            .with_shared_listing_table();
         options.client.validate().map_err(ConnectError::from)?;
         if let Some(password) = options.password.take() {
             options.users.add_default_user(password)?;

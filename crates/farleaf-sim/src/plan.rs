@@ -117,6 +117,7 @@ impl Plan {
         });
         // The other runs leave the last shards empty, so that drains remove them.
         engine.opens_all_shards = worker_count.is_multiple_of(2);
+        engine.listing_table = worker_count.is_multiple_of(3).then(Default::default);
         // In a smaller slot the mailboxes begin within the bytes that the log covers.
         let scratch_slot_bytes =
             disk.map_or(network.memory, |_| MemoryOptions::default()).scratch_slot_bytes;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use farleaf_membership::PoolIdentity;
 
 use crate::RestoreAccess;
+use crate::enumeration::ListingTable;
 
 /// The settings of an [`Engine`](crate::Engine).
 #[derive(Clone, Debug)]
@@ -14,6 +15,9 @@ pub struct EngineOptions {
     /// Engines that have clones of one identity use one pool. Without one, an engine stays with the
     /// first pool that it finds itself.
     pub pool_identity: Option<PoolIdentity>,
+    /// Engines that have clones of one table track the listings of [`Request::ListKeys`](crate::Request::ListKeys)
+    /// together. Without one, a listing has only its cursor.
+    pub listing_table: Option<ListingTable>,
     /// With a name, the worker publishes its load for `farleaf status`.
     pub name: Option<String>,
     /// Bound on the cache of inner nodes.
@@ -53,6 +57,7 @@ impl Default for EngineOptions {
         Self {
             memory_servers: Vec::new(),
             pool_identity: None,
+            listing_table: None,
             name: None,
             cache_bytes: 512 << 20,
             preload_cache: false,

@@ -166,6 +166,15 @@ impl Options {
         self
     }
 
+    /// Lets the workers that connect with these options, or with clones of them, track the listings of
+    /// [`Request::ListKeys`](crate::Request::ListKeys) together.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_shared_listing_table(mut self) -> Self {
+        self.engine.listing_table.get_or_insert_default();
+        self
+    }
+
     /// Returns the addresses of the memory servers.
     pub fn get_memory_servers(&self) -> &[String] {
         &self.engine.memory_servers

@@ -167,7 +167,6 @@ fn another_server_continues_a_scan_and_a_prefix_limits_its_pages() {
 
 /// Between two pages, a queue of 1,000 keys gains 100 at its end and loses its 100 oldest.
 #[test]
-#[should_panic(expected = "known issue: SCAN follows a queue")]
 fn a_scan_ends_beside_a_queue_of_constant_length() {
     let fixture = Fixture::start();
     let options = fixture.cluster.get_options().with_timeout(TEST_TIMEOUT);
@@ -186,5 +185,5 @@ fn a_scan_ends_beside_a_queue_of_constant_length() {
         client.delete_range(create_key(head)..create_key(head + 100)).unwrap();
         reply.starts_with("*[\"0\"")
     });
-    assert!(has_ended, "known issue: SCAN follows a queue that advances faster than its pages");
+    assert!(has_ended, "SCAN follows a queue that advances faster than its pages");
 }

@@ -195,6 +195,126 @@ fn a_listing_misses_no_key_after_the_leaf_of_its_cursor_is_reused() {
     cluster.finish();
 }
 
+/// Returns a cluster whose two workers track their listings together.
+fn create_tracking_cluster(seed: u64, capacity_mib: u64) -> (Cluster, Vec<HostId>) {
+    let mut options = create_options(Some(8), capacity_mib);
+    options.engine.listing_table = Some(Default::default());
+    let mut cluster = Cluster::new(seed, options);
+    let workers = cluster.connect_workers(2);
+    (cluster, workers)
+}
+
+/// Returns the keys of all pages from `cursor` on.
+fn list_remaining_keys(cluster: &mut Cluster, worker: HostId, mut cursor: u64) -> Vec<Bytes> {
+    let mut listed = Vec::new();
+    while cursor != 0 {
+        let keys;
+        (keys, cursor) = list_keys(cluster, worker, ALL_KEYS, cursor);
+        listed.extend(keys);
+    }
+    listed
+}
+
+#[test]
+fn a_tracked_listing_repeats_no_key_after_the_leaf_of_its_cursor_is_reused() {
+    let (mut cluster, workers) = create_tracking_cluster(1, 3);
+    load_entries(&mut cluster, workers[0], 0..300);
+    let (mut listed, mut cursor) = (Vec::new(), 0);
+    while listed.len() < 100 {
+        let keys;
+        (keys, cursor) = list_keys(&mut cluster, workers[0], create_range(0..300), cursor);
+        listed.extend(keys);
+    }
+    cluster.execute(workers[0], Request::DeleteRange(create_range(50..200))).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    cluster.fill_pool(workers[0]);
+    let (keys, _) = list_keys(&mut cluster, workers[1], create_range(0..300), cursor);
+    assert_eq!(keys.first(), Some(&create_key(200)));
+    cluster.finish();
+}
+
+/// Two queues, each with constant keys before and after it.
+struct Queues {
+    /// The number of the oldest key of each queue, and of the next one.
+    numbers: std::ops::Range<u64>,
+}
+
+impl Queues {
+    const LENGTH: u64 = 100;
+    /// Several times the keys of a page.
+    const STEP: u64 = 60;
+
+    fn create_queue_keys(numbers: std::ops::Range<u64>) -> impl Iterator<Item = Bytes> {
+        let create_keys = |number| ["b:", "b:queue:"].map(|it| format!("{it}{number:06}"));
+        numbers.flat_map(create_keys).map(|key| key.as_bytes().into())
+    }
+
+    fn list_constant_keys() -> BTreeSet<Bytes> {
+        let create_keys = |number| ["a:", "b:name:", "c:"].map(|it| format!("{it}{number:03}"));
+        (0..40).flat_map(create_keys).map(|key| key.as_bytes().into()).collect()
+    }
+
+    fn create(cluster: &mut Cluster, worker: HostId) -> Self {
+        let keys = Self::create_queue_keys(0..Self::LENGTH).chain(Self::list_constant_keys());
+        execute_all(cluster, worker, keys.map(|key| create_put(&key, b"")));
+        Self { numbers: 0..Self::LENGTH }
+    }
+
+    /// Appends `STEP` keys to each queue, and deletes its `delete_count` oldest.
+    fn advance_queues(&mut self, cluster: &mut Cluster, worker: HostId, delete_count: u64) {
+        let std::ops::Range { start, end } = self.numbers;
+        let puts = Self::create_queue_keys(end..end + Self::STEP).map(|key| create_put(&key, b""));
+        let deletes = Self::create_queue_keys(start..start + delete_count);
+        execute_all(cluster, worker, puts.chain(deletes.map(|key| create_delete(&key))));
+        self.numbers = start + delete_count..end + Self::STEP;
+    }
+}
+
+#[test]
+fn a_tracked_listing_passes_queues_that_advance_faster_than_its_pages() {
+    let mut event = RequiredEvent::new("listing_skipped_new_keys");
+    for (seed, delete_count) in [(1, Queues::STEP), (2, Queues::STEP), (3, Queues::STEP - 10)] {
+        let (mut cluster, workers) = create_tracking_cluster(seed, 32);
+        let mut queues = Queues::create(&mut cluster, workers[0]);
+        let (mut listed, mut cursor) = (Vec::new(), 0);
+        let has_ended = workers.iter().cycle().take(100).any(|&worker| {
+            let keys;
+            (keys, cursor) = list_keys(&mut cluster, worker, ALL_KEYS, cursor);
+            assert!(cursor < 1 << f64::MANTISSA_DIGITS, "cursor is {cursor}");
+            listed.extend(keys);
+            queues.advance_queues(&mut cluster, worker, delete_count);
+            cursor == 0
+        });
+        assert!(has_ended, "seed {seed}: the listing is at {:?}", listed.last());
+        assert!(listed.is_sorted_by(|left, right| left < right));
+        assert!(BTreeSet::from_iter(listed).is_superset(&Queues::list_constant_keys()));
+        event.observe_network(&cluster.network);
+        cluster.finish();
+    }
+}
+
+/// The first listing follows queues that only grow. The second begins later, and passes the same leaves.
+#[test]
+fn a_listing_skips_no_key_that_is_new_only_for_an_earlier_listing() {
+    let (mut cluster, workers) = create_tracking_cluster(1, 32);
+    let (worker, mut cursor) = (workers[0], 0);
+    let mut queues = Queues::create(&mut cluster, worker);
+    while cluster.network.get_event_count("listing_skipped_new_keys") == 0 {
+        cursor = list_keys(&mut cluster, worker, ALL_KEYS, cursor).1;
+        queues.advance_queues(&mut cluster, worker, 0);
+    }
+    let mut expected = Queues::list_constant_keys();
+    expected.extend(Queues::create_queue_keys(queues.numbers.clone()));
+    let (mut listed, later_cursor) = list_keys(&mut cluster, worker, ALL_KEYS, 0);
+    listed.extend(list_remaining_keys(&mut cluster, worker, later_cursor));
+    assert!(listed.iter().eq(&expected));
+    let earlier_keys = BTreeSet::from_iter(list_remaining_keys(&mut cluster, worker, cursor));
+    assert!(earlier_keys.len() < expected.clone().split_off(earlier_keys.first().unwrap()).len());
+    // That cursor is now unknown, as it is in any other process.
+    assert!(list_remaining_keys(&mut cluster, worker, cursor).iter().eq(&expected));
+    cluster.finish();
+}
+
 #[test]
 fn a_count_and_a_listing_outlive_a_memory_server() {
     for verb_count in [5, 200, 600] {

@@ -113,8 +113,9 @@ pub enum Request {
     },
     /// Reads the next keys of a range in ascending order, up to the end of a leaf. The response is [`Response::Keys`].
     ///
-    /// Any worker can continue from the cursor of another, at any later time. If deletes have freed the leaf that the
-    /// cursor names, the listing starts again, so keys can repeat. [`Request::Scan`] has neither drawback.
+    /// Any worker can continue from the cursor of another, at any later time. A listing whose pages all run on workers
+    /// with one [table](crate::EngineOptions::listing_table) repeats no key, and skips new keys in order to pass a
+    /// queue. Any other listing starts again if a merge has freed the leaf of its cursor, or if it was passing a queue.
     ListKeys {
         /// The keys to list, which must be the same for all pages.
         range: KeyRange,
