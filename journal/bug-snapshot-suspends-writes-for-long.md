@@ -11,6 +11,6 @@
 
 **Cost.** With an avoided member, a creation takes one more round trip to the prompt ones. A transaction that needs a snapshot still waits for four round trips to that member.
 
-**What stays open,** each with an expected failure in `read_only_batches.rs`. Such a transaction waits for a slow member that has none of its keys, since the descent in a snapshot can need any member. It also times out while all 32 snapshots are kept, which one RESP client can do in a pool below format level 5.
+**What stays open,** with an expected failure in `read_only_batches.rs`. Such a transaction waits for a slow member that has none of its keys, since the descent in a snapshot can need any member. It also timed out while all 32 snapshots were kept, until it got a [limit of its own](bug-read-only-batches-take-reserved-snapshots.md).
 
 **Tests.** `a_creation_at_the_limit_succeeds_if_a_brief_snapshot_ends`, `a_snapshot_whose_creator_has_failed_prolongs_no_later_suspension` and `a_new_snapshot_suspends_no_prompt_member_while_it_waits_for_a_delayed_one`.

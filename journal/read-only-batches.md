@@ -40,4 +40,4 @@ The clean word covers 256 nodes, so any write to that megabyte defeats an attemp
 
 No optimistic method can bound its attempts beside a writer of the same keys, so the fallback must either block writers or keep old versions. The snapshot does the second, after a suspension of one round trip. The pause between the snapshots of one worker grows with the number of workers, so that all of them together suspend the writes for about a sixteenth of the time. Its mean is capped at 100 ms, since the batch must finish within its timeout. Beyond that, a memory server itself suspends its writes for at most half of the time.
 
-These snapshots first had the priority of a dump, because one user who keeps 24 snapshots could otherwise fail the transactions of all others. But a batch of large values keeps its snapshot for longer than the pause, so one worker could have several of those that are reserved for dumps. They now have the priority of RESP clients, and a worker takes at most one from the reserve when those are used up.
+These snapshots first had the priority of a dump, because one user who keeps 24 snapshots could otherwise fail the transactions of all others. But a batch of large values keeps its snapshot for longer than the pause, so one worker could have several of those that are reserved for dumps. They then had the priority of RESP clients, and now have a [limit of their own](bug-read-only-batches-take-reserved-snapshots.md).

@@ -48,9 +48,29 @@ pub struct LeaseId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
+impl SnapshotId {
+    /// The bits above these are a tag for the priority. Earlier releases ignore it, so it needs no format level.
+    const RANDOM_BITS: u32 = 48;
+
+    /// Returns an id with the low bits of `random` and the tag of `priority`.
+    pub const fn new(random: u64, priority: SnapshotPriority) -> Self {
+        Self(random & ((1 << Self::RANDOM_BITS) - 1) | priority.get_tag() << Self::RANDOM_BITS)
+    }
+
+    /// Returns the priority of the tag. The ids of earlier releases are random, and nearly always have none.
+    pub fn get_priority(self) -> Option<SnapshotPriority> {
+        [SnapshotPriority::Brief, SnapshotPriority::Low, SnapshotPriority::Normal]
+            .into_iter()
+            .find(|priority| priority.get_tag() == self.0 >> Self::RANDOM_BITS)
+    }
+}
+
 /// Which snapshots give way when they are too many or need too much memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotPriority {
+    /// For batches that only read, which need it for less than their timeout. Such snapshots have a limit of their own,
+    /// and count for no other. They end as those of `Low` do.
+    Brief,
     /// For the clients of a service, which must not keep a dump from running. It leaves room for other snapshots, and
     /// ends first when their memory is exhausted.
     Low,
@@ -58,9 +78,21 @@ pub enum SnapshotPriority {
     Normal,
 }
 
-/// A server keeps at most this many snapshots.
+impl SnapshotPriority {
+    const fn get_tag(self) -> u64 {
+        match self {
+            Self::Brief => 0xf001,
+            Self::Low => 0xf002,
+            Self::Normal => 0xf003,
+        }
+    }
+}
+
+/// A server keeps at most this many snapshots with [`SnapshotPriority::Brief`].
+pub const MAX_BRIEF_SNAPSHOTS: usize = 32;
+/// A server keeps at most this many other snapshots.
 pub const MAX_SNAPSHOTS: usize = 32;
-/// A snapshot with [`SnapshotPriority::Low`] is refused once a server has this many snapshots.
+/// A snapshot with [`SnapshotPriority::Low`] is refused once a server has this many of those.
 pub const MAX_LOW_PRIORITY_SNAPSHOTS: usize = 24;
 /// A snapshot ends after this time without [`Call::RenewSnapshot`].
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -108,7 +140,8 @@ pub enum Call {
     PermitStop,
     /// Preserves the present contents of `ranges`, which are byte offsets of whole pages of the data region. Frames
     /// that write to that region then wait for `ConfirmSnapshot`, for a bounded time. Answers [`Answer::Done`]
-    /// without a wait for the redo log. It is refused if the server has [`MAX_SNAPSHOTS`].
+    /// without a wait for the redo log. It is refused at the limit for the [priority](SnapshotId::get_priority) of
+    /// `snapshot`, which defaults to [`SnapshotPriority::Normal`].
     StartSnapshot { snapshot: SnapshotId, ranges: Vec<Range<u64>> },
     /// Resumes the writes. Answers [`Answer::Done`] if none has reached the ranges of `snapshot` since its start.
     ConfirmSnapshot { snapshot: SnapshotId },
@@ -116,7 +149,7 @@ pub enum Call {
     RenewSnapshot { snapshot: SnapshotId },
     /// Ends `snapshot`, if it exists. Answers [`Answer::Done`].
     ReleaseSnapshot { snapshot: SnapshotId },
-    /// As `StartSnapshot`, with [`SnapshotPriority::Low`]. It needs [`FormatLevel::LEVEL_5`].
+    /// As `StartSnapshot`, with the default [`SnapshotPriority::Low`]. It needs [`FormatLevel::LEVEL_5`].
     StartLowPrioritySnapshot { snapshot: SnapshotId, ranges: Vec<Range<u64>> },
 }
 

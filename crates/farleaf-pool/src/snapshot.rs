@@ -103,8 +103,10 @@ impl Session {
         links: &SnapshotLinks,
         priority: SnapshotPriority,
     ) -> Result<PoolSnapshot, CreationFailure> {
-        let (snapshot, links) =
-            (SnapshotId(self.fabric.generate_random()), self.open_snapshot_links(links));
+        let (snapshot, links) = (
+            SnapshotId::new(self.fabric.generate_random(), priority),
+            self.open_snapshot_links(links),
+        );
         let was_degraded = !self.is_fully_writable();
         // No write waits for a handshake, or for a member that is silent already.
         self.call_snapshot_links(&links, |_| Call::ReleaseSnapshot { snapshot }).await?;
@@ -162,7 +164,9 @@ impl Session {
                 primaries.map(|it| geometry.locate_image(it.primary.extent, NodeId(0)).offset);
             let length = u64::from(geometry.get_shard_nodes()) * NODE_BYTES as u64;
             let ranges = starts.map(|start| start..start + length).collect();
-            if priority == SnapshotPriority::Low && self.get_format_level() >= FormatLevel::LEVEL_5
+            // A server of release 0.6.0 takes the priority from the call alone.
+            if priority != SnapshotPriority::Normal
+                && self.get_format_level() >= FormatLevel::LEVEL_5
             {
                 Call::StartLowPrioritySnapshot { snapshot, ranges }
             } else {

@@ -12,7 +12,8 @@ use std::sync::{RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use farleaf_fabric::control::{
-    MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT, SnapshotPriority,
+    MAX_BRIEF_SNAPSHOTS, MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT,
+    SnapshotPriority,
 };
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{SnapshotId, Timestamp};
@@ -107,16 +108,20 @@ impl Snapshots {
     /// Preserves `ranges` of `data`. No verb may be running.
     pub(crate) fn start_snapshot(
         &self,
-        (id, priority): (SnapshotId, SnapshotPriority),
+        (id, default_priority): (SnapshotId, SnapshotPriority),
         (data, ranges): (&Words, &[Range<u64>]),
         now: Timestamp,
     ) -> Result<(), Refusal> {
+        let priority = id.get_priority().unwrap_or(default_priority);
+        let is_brief = |priority| priority == SnapshotPriority::Brief;
         let max_count = match priority {
+            SnapshotPriority::Brief => MAX_BRIEF_SNAPSHOTS,
             SnapshotPriority::Low => MAX_LOW_PRIORITY_SNAPSHOTS,
             SnapshotPriority::Normal => MAX_SNAPSHOTS,
         };
         self.update_list(now, |list| {
-            if list.len() >= max_count || list.iter().any(|snapshot| snapshot.id == id) {
+            let counted = list.iter().filter(|it| is_brief(it.priority) == is_brief(priority));
+            if counted.count() >= max_count || list.iter().any(|snapshot| snapshot.id == id) {
                 return Err(Refusal::NoFreeSlot);
             }
             let contents = PreservedRanges::new(data, ranges, self.max_bytes);
@@ -169,7 +174,7 @@ impl Snapshots {
     }
 
     /// It must precede each change of `length` bytes at `offset` of `data`. At the limit on memory, the
-    /// largest snapshot of the lowest priority ends.
+    /// largest snapshot ends, and one of normal priority only if there is no other.
     #[cold]
     pub(crate) fn preserve_bytes(&self, data: &Words, offset: u64, length: usize) {
         let list = self.read_list();
@@ -178,7 +183,7 @@ impl Snapshots {
         if sum_used_bytes(&list) > self.max_bytes {
             let live = list.iter().filter_map(|it| Some((it.priority, it.get_contents()?)));
             let largest = live.max_by_key(|(priority, contents)| {
-                (*priority == SnapshotPriority::Low, contents.get_used_bytes())
+                (*priority != SnapshotPriority::Normal, contents.get_used_bytes())
             });
             largest.inspect(|(_, contents)| contents.mark_exhausted());
         }

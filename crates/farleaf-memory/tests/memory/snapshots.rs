@@ -5,7 +5,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::control::{Answer, Call, MAX_SNAPSHOTS, Refusal, SNAPSHOT_TIMEOUT};
+use farleaf_fabric::control::{
+    Answer, Call, MAX_BRIEF_SNAPSHOTS, MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS, Refusal,
+    SNAPSHOT_TIMEOUT, SnapshotPriority,
+};
 use farleaf_fabric::wire::{PACKET_BYTES, Verb};
 use farleaf_fabric::{Epoch, SnapshotId, Timestamp};
 use farleaf_memory::{Connection, Execution, Memory, MemoryOptions, Request, Step};
@@ -263,4 +266,22 @@ fn the_number_of_snapshots_is_limited_and_their_ranges_may_be_invalid() {
     }
     client.write_bytes(locate_data(CAPACITY_BYTES - 8), &[2; 8]);
     assert_eq!(client.run_call(create_start(SnapshotId(99))), Answer::Refused(Refusal::NoFreeSlot));
+}
+
+#[test]
+fn the_tag_of_an_id_selects_the_limit_and_brief_snapshots_count_for_no_other() {
+    use SnapshotPriority::*;
+    let reserved_count = MAX_SNAPSHOTS - MAX_LOW_PRIORITY_SNAPSHOTS;
+    let mut limits =
+        [(Brief, MAX_BRIEF_SNAPSHOTS), (Low, MAX_LOW_PRIORITY_SNAPSHOTS), (Normal, reserved_count)];
+    for _ in 0..2 {
+        let (_memory, mut client) = create_filled_memory();
+        for (priority, limit) in limits {
+            let is_started = |&random: &u64| {
+                client.run_call(create_start(SnapshotId::new(random, priority))) == Answer::Done
+            };
+            assert_eq!((0..100).filter(is_started).count(), limit, "{priority:?}");
+        }
+        limits.rotate_left(1);
+    }
 }

@@ -4,8 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
 use farleaf_fabric::control::{MAX_LOW_PRIORITY_SNAPSHOTS, MAX_SNAPSHOTS};
+use farleaf_fabric::{FormatLevel, SeededBug};
 use farleaf_membership::force_drain_server;
 use farleaf_pool::layout::{GROUP_NODES, NodeId};
 use farleaf_sim::requests::create_put;
@@ -152,18 +152,23 @@ fn a_batch_of_reads_is_linearizable_and_does_not_starve_beside_busy_single_write
     assert!((0..4).any(|seed| !is_linearizable(seed, Some(SeededBug("watch-locked-node")), 2)));
 }
 
-/// Returns the most snapshots that a server has while clients keep all of a low priority, and batches of large values
-/// need theirs for long.
-fn count_snapshots(seeded_bug: Option<SeededBug>) -> usize {
-    let mut options = create_options(None, 64);
-    options.network.seeded_bug = seeded_bug;
+/// Takes all snapshots that clients leave for dumps, and releases them.
+fn take_reserved_snapshots(cluster: &mut Cluster, worker: HostId) {
+    let creations = vec![Request::CreateSnapshot; MAX_SNAPSHOTS - MAX_LOW_PRIORITY_SNAPSHOTS];
+    execute_all(cluster, worker, creations);
+}
+
+/// Clients keep all snapshots of a low priority, and batches of large values need theirs for long.
+#[test]
+fn the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps() {
+    let options = create_options(None, 64);
     let mut cluster = Cluster::new(1, options);
     let [writer, reader] = [(); 2].map(|()| cluster.connect_worker());
     let keys = Vec::from_iter((0..600).map(create_key));
     execute_all(&mut cluster, writer, keys.iter().map(|it| create_put(it, &[0; MAX_VALUE_BYTES])));
     let creations = vec![Request::CreateLowPrioritySnapshot; MAX_LOW_PRIORITY_SNAPSHOTS];
     let _kept = execute_all(&mut cluster, writer, creations);
-    let (mut tags, mut max_count) = (Vec::new(), 0);
+    let (mut tags, mut has_dumped) = (Vec::new(), false);
     let neighbors = [0, 1].map(|index| Bytes::from_vec([&keys[index], &b"+"[..]].concat()));
     for round in 0..2000 {
         let puts = neighbors.iter().map(|key| create_put(key, &create_value(round)));
@@ -175,17 +180,13 @@ fn count_snapshots(seeded_bug: Option<SeededBug>) -> usize {
             tags.push(cluster.submit(reader, create_read_batch(&neighbors)));
         }
         let memory = cluster.network.get_memory(cluster.get_servers()[0]).unwrap();
-        max_count = max_count.max(memory.measure_snapshots().0);
+        if memory.measure_snapshots().0 > MAX_LOW_PRIORITY_SNAPSHOTS + 1 && !has_dumped {
+            take_reserved_snapshots(&mut cluster, writer);
+            has_dumped = true;
+        }
     }
     assert!(tags.into_iter().all(|tag| cluster.wait_for_completion(tag).result.is_ok()));
-    max_count
-}
-
-#[test]
-fn the_batches_of_one_worker_take_at_most_one_snapshot_that_is_reserved_for_dumps() {
-    assert_eq!(count_snapshots(None), MAX_LOW_PRIORITY_SNAPSHOTS + 1);
-    let count = count_snapshots(Some(SeededBug("take-many-reserved-snapshots")));
-    assert!((MAX_LOW_PRIORITY_SNAPSHOTS + 2..=MAX_SNAPSHOTS).contains(&count), "count={count}");
+    assert!(has_dumped, "the batches have never had two snapshots");
 }
 
 /// Reads all entries during a re-replication. Returns how many groups then await their copy, and how many of those
@@ -259,9 +260,19 @@ fn time_contended_batch(cluster: &mut Cluster, writer: HostId, reader: HostId) -
     result.ok().map(|_| cluster.network.get_time() - started_at)
 }
 
-/// Below format level 5, RESP clients can keep that many too.
 #[test]
-#[should_panic(expected = "known issue: a batch of reads needs a free snapshot")]
+fn clients_leave_snapshots_for_dumps_below_format_level_5() {
+    let mut options = create_options(None, 16);
+    options.network.memory.max_level = FormatLevel::LEVEL_4;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    let kept =
+        [(); MAX_SNAPSHOTS].map(|()| cluster.execute(worker, Request::CreateLowPrioritySnapshot));
+    assert_eq!(kept.iter().flatten().count(), MAX_LOW_PRIORITY_SNAPSHOTS);
+    take_reserved_snapshots(&mut cluster, worker);
+}
+
+#[test]
 fn a_batch_of_reads_succeeds_beside_a_writer_while_all_snapshots_are_kept() {
     let mut options = create_options(None, 16);
     options.engine.timeout = Duration::from_millis(200);
@@ -269,7 +280,7 @@ fn a_batch_of_reads_succeeds_beside_a_writer_while_all_snapshots_are_kept() {
     let [writer, reader] = [(); 2].map(|()| cluster.connect_worker());
     let _kept = execute_all(&mut cluster, reader, vec![Request::CreateSnapshot; MAX_SNAPSHOTS]);
     let duration = time_contended_batch(&mut cluster, writer, reader);
-    assert!(duration.is_some(), "known issue: a batch of reads needs a free snapshot");
+    assert!(duration.is_some(), "the batch of reads has timed out");
 }
 
 /// Two of the four members have no copy of the leaf.
@@ -287,9 +298,8 @@ fn a_batch_of_reads_beside_a_writer_waits_for_no_delayed_member_without_its_keys
     assert!((0..4).any(is_prompt), "known issue: a batch of reads waits for every member");
 }
 
-/// Every batch and every snapshot for a dump must succeed, the latter perhaps after a refusal.
+/// Every batch and every snapshot for a dump must succeed, although clients and other dumps keep all but one.
 #[test]
-#[should_panic(expected = "known issue: batches take all reserved snapshots")]
 fn the_batches_of_many_workers_leave_snapshots_for_dumps() {
     let mut options = create_options(None, 64);
     options.network.round_trip = Duration::from_millis(10);
@@ -300,10 +310,11 @@ fn the_batches_of_many_workers_leave_snapshots_for_dumps() {
     execute_all(&mut cluster, writer, keys.iter().map(|key| create_put(key, b"value")));
     let _kept = [(); MAX_LOW_PRIORITY_SNAPSHOTS]
         .map(|()| cluster.execute(writer, Request::CreateLowPrioritySnapshot).unwrap());
+    let creations = vec![Request::CreateSnapshot; MAX_SNAPSHOTS - MAX_LOW_PRIORITY_SNAPSHOTS - 1];
+    let _dumped = execute_all(&mut cluster, dumper, creations);
     cluster.take_completions().for_each(drop);
     let mut read_tags = vec![None; readers.len()];
-    let (mut full_round_count, round_count) = (0, 1000);
-    for round in 0..round_count {
+    for round in 0..1000 {
         cluster.submit(writer, create_put(&create_key(2), &create_value(round)));
         for (&reader, tag) in readers.iter().zip(&mut read_tags) {
             if tag.is_none_or(|it| !cluster.is_pending(it)) {
@@ -315,11 +326,6 @@ fn the_batches_of_many_workers_leave_snapshots_for_dumps() {
         }
         cluster.run_for(Duration::from_millis(10));
         assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
-        let memory = cluster.network.get_memory(cluster.get_servers()[0]).unwrap();
-        full_round_count += u64::from(memory.measure_snapshots().0 == MAX_SNAPSHOTS);
     }
-    assert!(
-        full_round_count < round_count / 10,
-        "known issue: batches take all reserved snapshots, full_round_count={full_round_count}"
-    );
+    assert_eq!(cluster.get_pending_count(Some(dumper)), 0);
 }

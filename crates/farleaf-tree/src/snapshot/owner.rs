@@ -1,12 +1,11 @@
 //! The snapshots that this worker has created. It renews each in all of its sessions, until its last handle is dropped.
 
-use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
+use farleaf_fabric::Semaphore;
 use farleaf_fabric::control::{SNAPSHOT_TIMEOUT, SnapshotPriority};
-use farleaf_fabric::{SeededBug, Semaphore};
 use farleaf_pool::{CreationFailure, PoolSnapshot, SnapshotLinks};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -18,15 +17,14 @@ use crate::request::{Cause, Error, Response, SnapshotEnd, SnapshotHandle};
 const RENEWAL_INTERVAL: Duration = SNAPSHOT_TIMEOUT.checked_div(10).unwrap();
 /// Each attempt suspends all writes, so a failed one is followed by a random pause of up to this multiple of its time.
 const MAX_PAUSE_FACTOR: f64 = 8.0;
-/// A creation is repeated after this many refusals at the limit, since the snapshots of batches last only briefly.
+/// A creation is repeated after this many refusals at the limit, since a release may be in flight, and release 0.6.0
+/// counts the brief snapshots of batches too.
 const MAX_REFUSAL_COUNT: usize = 4;
 
 pub(crate) struct SnapshotOwner {
     context: Rc<Context>,
     creation_lock: Rc<Semaphore>,
     links: SnapshotLinks,
-    /// The latest that [`SnapshotOwner::try_create_snapshot`] has taken from the reserve, until it is released.
-    reserved_snapshot: RefCell<Weak<PoolSnapshot>>,
 }
 
 deref_to_context!(SnapshotOwner);
@@ -38,7 +36,6 @@ impl SnapshotOwner {
             context,
             creation_lock: Semaphore::new(1),
             links: SnapshotLinks::default(),
-            reserved_snapshot: RefCell::default(),
         });
         for snapshot in owner.worker.snapshots.borrow().iter() {
             owner.fabric.count_event("snapshot_outlived_session");
@@ -57,20 +54,10 @@ impl SnapshotOwner {
         });
     }
 
-    /// Makes one attempt to create a snapshot for brief use, with a low priority. If RESP clients have all of those, it
-    /// takes one that is reserved for dumps, but never two at a time.
+    /// Makes one attempt to create a snapshot for a batch.
     pub(crate) async fn try_create_snapshot(self: &Rc<Self>) -> Option<SnapshotHandle> {
         let _lock = self.creation_lock.acquire(1).await;
-        let mut result = self.session.create_snapshot(&self.links, SnapshotPriority::Low).await;
-        if matches!(result, Err(CreationFailure::LimitReached))
-            && (self.reserved_snapshot.borrow().strong_count() == 0
-                || self.fabric.has_bug(SeededBug("take-many-reserved-snapshots")))
-        {
-            result = self.session.create_snapshot(&self.links, SnapshotPriority::Normal).await;
-            let snapshot = Arc::new(result.ok()?);
-            self.reserved_snapshot.replace(Arc::downgrade(&snapshot));
-            return Some(self.add_snapshot(snapshot));
-        }
+        let result = self.session.create_snapshot(&self.links, SnapshotPriority::Brief).await;
         Some(self.add_snapshot(Arc::new(result.ok()?)))
     }
 
