@@ -16,6 +16,9 @@
 //! A *direct* attempt locks the leaves of a small batch instead of step 1, and needs no correction. Its intent is
 //! aborted only by a worker that has had the lock of its anchor since.
 //!
+//! Nobody can write or lock an anchor in a shard without a backup. Both kinds of attempt are then aborted if neither
+//! replica can have their record, since their steps end with the epoch.
+//!
 //! | Module | Job |
 //! | --- | --- |
 //! | `owner`, `group` | Admission, and the batches that share an attempt |

@@ -3,6 +3,8 @@
 //!
 //! A single write is one step under the lock of its leaf. A commit of the direct attempt is two steps, between which
 //! its lease can end and a primary can be lost. Any actor may stop for good, since none has to be scheduled.
+//! A leaf can also lose either replica and get no new one. It then takes no write until a server is added or a recovery
+//! uses the former replica, so either of its versions can remain.
 //! [`stages`] has the model of withdrawals, cancellations and delayed removals.
 
 mod stages;
@@ -24,6 +26,10 @@ enum Bug {
     UnlockAnchorEarly,
     /// A reader trusts the intent that it has seen before the anchor.
     SkipSecondRead,
+    /// A writer aborts an intent whose anchor has no backup, although the leaf of that anchor is locked or marked.
+    IgnoreLockWord,
+    /// The attempt by single writes continues after its anchor has been without a backup.
+    OutlastEpoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -81,6 +87,11 @@ enum WriterStep {
         key: usize,
         id: Id,
     },
+    /// The anchor has had no backup, and neither a lock nor a mark.
+    ReadLastDecision {
+        key: usize,
+        id: Id,
+    },
     /// With `has_record`, the record of the anchor is removed afterwards.
     RemoveIntent {
         key: usize,
@@ -107,8 +118,10 @@ enum ReaderStep {
 struct State {
     primaries: [Stored; 2],
     backups: [Stored; 2],
-    /// Whether the direct attempt has the lock of each leaf.
+    /// Whether the direct attempt has the lock of each leaf, or an interrupted commit has left a lock or a mark.
     is_locked: [bool; 2],
+    /// The key whose leaf has one replica. The other of its two versions is that of the former member.
+    unwritable_key: Option<usize>,
     is_revoked: bool,
     direct_step: usize,
     /// The values that each attempt has evaluated its batch on, by its id.
@@ -134,6 +147,8 @@ struct Model {
 
 /// The key of the reader, which has the intent of the attempt by single writes.
 const READ_KEY: usize = 1;
+/// The key of each step of the attempt by single writes.
+const OWNER_KEYS: [usize; 5] = [0, 1, 0, 1, 0];
 const DIRECT_BIT: Value = 1;
 const STEPS_BIT: Value = 2;
 const WRITER_BIT: Value = 4;
@@ -142,6 +157,7 @@ impl State {
     /// Takes the lock of `key` for one write, unless the direct attempt has it and is live.
     fn take_lock(&mut self, key: usize) -> Option<Stored> {
         (!self.is_locked[key] || self.is_revoked).then_some(())?;
+        (self.unwritable_key != Some(key)).then_some(())?;
         (self.is_locked[key], self.backups[key]) = (false, self.primaries[key]);
         Some(self.primaries[key])
     }
@@ -186,7 +202,9 @@ impl Model {
     /// Copies the backup of `key` to its primary, as a publication and a promotion do.
     fn publish_backup(self, state: &mut State, key: usize) {
         let is_decisive = state.direct_step == 4 && key == self.direct_anchor;
-        if is_decisive && state.backups[key] != state.primaries[key] {
+        if state.backups[key].has_record(Id::Steps) && state.primaries[key].is_pending(Id::Steps) {
+            state.commit_attempt(Id::Steps, [STEPS_BIT; 2]);
+        } else if is_decisive && state.backups[key] != state.primaries[key] {
             state.commit_attempt(Id::Direct, self.list_direct_bits());
         }
         state.primaries[key] = state.backups[key];
@@ -224,13 +242,46 @@ impl Model {
     fn lose_primary(self, mut state: State, key: usize) -> Option<State> {
         self.publish_backup(&mut state, key);
         (state.is_locked[key], state.is_revoked) = (false, true);
+        state.unwritable_key.take_if(|it| *it == key);
+        Some(state)
+    }
+
+    /// Leaves the leaf of `key` with one replica. The new epoch ends both attempts, unless the one by single writes has
+    /// not begun. If that one `is_committing`, only the backup has its record.
+    fn lose_replica(self, mut state: State, key: usize, is_committing: bool) -> Option<State> {
+        state.unwritable_key.is_none().then_some(())?;
+        if is_committing {
+            (key == 0 && state.owner_step == 2).then_some(())?;
+            let stored = state.take_lock(key).filter(|it| it.is_pending(Id::Steps))?;
+            state.backups[key] = Stored::Record(Id::Steps, stored.get_value(true) | STEPS_BIT);
+            state.is_locked[key] = true;
+        }
+        if state.owner_step > 0 && (is_committing || self.bug != Some(Bug::OutlastEpoch)) {
+            state.owner_step = OWNER_KEYS.len();
+        }
+        Some(State { unwritable_key: Some(key), is_revoked: true, ..state })
+    }
+
+    /// Removes a lock or a mark from the unwritable leaf, as a worker does that knows that it has had no commit there.
+    fn remove_needless_mark(mut state: State) -> Option<State> {
+        let key = state.unwritable_key.filter(|&it| state.backups[it] == state.primaries[it])?;
+        state.is_locked[key] = false;
+        Some(state)
+    }
+
+    /// Continues a writer that has an intent whose anchor has no backup.
+    fn check_final_anchor(self, mut state: State, own_key: usize) -> Option<State> {
+        let WriterStep::ReadDecision { key, id, .. } = state.writers[own_key] else { return None };
+        let is_free = !state.is_locked[1 - key] || self.bug == Some(Bug::IgnoreLockWord);
+        (state.unwritable_key == Some(1 - key) && is_free).then_some(())?;
+        state.writers[own_key] = WriterStep::ReadLastDecision { key, id };
         Some(state)
     }
 
     /// Advances the attempt by single writes, whose anchor is key 0.
     fn advance_owner(mut state: State) -> Option<State> {
         let (id, step) = (Id::Steps, state.owner_step);
-        let key = *[0, 1, 0, 1, 0].get(step)?;
+        let key = *OWNER_KEYS.get(step)?;
         let stored = match (step, state.take_lock(key)?) {
             (0 | 1, Stored::Plain(previous)) => {
                 state.previous[id as usize][key] = previous;
@@ -288,6 +339,10 @@ impl Model {
                     true => RemoveIntent { key, id, is_committed: false, has_record: false },
                     false => ReadDecision { key, id, has_locked_anchor: true },
                 }
+            }
+            ReadLastDecision { key, id } => {
+                let is_committed = state.primaries[1 - key].has_record(id);
+                RemoveIntent { key, id, is_committed, has_record: false }
             }
             Abort { key, id } => {
                 if let stored = state.take_lock(key)?
@@ -353,6 +408,7 @@ impl Model {
             primaries: [Stored::Plain(0); 2],
             backups: [Stored::Plain(0); 2],
             is_locked: [false; 2],
+            unwritable_key: None,
             is_revoked: false,
             direct_step: 0,
             previous: [[0; 2]; 2],
@@ -377,6 +433,13 @@ impl Model {
                 Some(State { is_revoked: true, ..state }),
                 self.lose_primary(state, 0),
                 self.lose_primary(state, 1),
+                self.lose_replica(state, 0, false),
+                self.lose_replica(state, 0, true),
+                self.lose_replica(state, 1, false),
+                Self::remove_needless_mark(state),
+                Some(State { unwritable_key: None, ..state }),
+                self.check_final_anchor(state, 0),
+                self.check_final_anchor(state, 1),
                 Self::advance_owner(state),
                 self.advance_writer(state, 0),
                 self.advance_writer(state, 1),
@@ -409,7 +472,14 @@ fn every_execution_is_serializable() {
 #[test]
 fn the_model_finds_each_seeded_bug() {
     use Bug::*;
-    let bugs =
-        [SkipAnchorLock, SkipSecondDecision, OmitReadIntent, UnlockAnchorEarly, SkipSecondRead];
-    assert_eq!(bugs.map(|bug| explore_models(Some(bug)).is_err()), [true; 5]);
+    let bugs = [
+        SkipAnchorLock,
+        SkipSecondDecision,
+        OmitReadIntent,
+        UnlockAnchorEarly,
+        SkipSecondRead,
+        IgnoreLockWord,
+        OutlastEpoch,
+    ];
+    assert_eq!(bugs.map(|bug| explore_models(Some(bug)).is_err()), [true; 7]);
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use farleaf_fabric::{SeededBug, Semaphore};
+use farleaf_pool::layout::lock_word::WRITTEN;
+use farleaf_pool::wait_for_reply;
 use futures::future::join_all;
 
 use crate::context::{Context, deref_to_context};
@@ -119,12 +121,33 @@ impl Settler {
     /// As [`EnvelopeReader::read_decision`], but no commit follows [`Decision::Finished`].
     async fn read_final_decision(&self, anchor: &[u8], id: BatchId) -> Result<Decision, Error> {
         let decision = self.reader.read_decision(anchor, id).await?;
-        if decision != Decision::Finished || !id.is_direct() {
+        if decision == Decision::Committed || (decision == Decision::Finished && !id.is_direct()) {
+            return Ok(decision);
+        } else if self.check_final_anchor(anchor).await {
+            self.fabric.count_event("batch_aborted_without_anchor");
+            let is_committed = self.reader.read_decision(anchor, id).await? == Decision::Committed;
+            return Ok(if is_committed { Decision::Committed } else { Decision::Finished });
+        } else if decision == Decision::Undecided {
             return Ok(decision);
         }
         self.fabric.count_event("anchor_of_direct_batch_locked");
         self.lock_anchor(anchor).await?;
         self.reader.read_decision(anchor, id).await
+    }
+
+    /// Returns whether no attempt that has begun can store a commit record on `anchor` any more, although nobody can
+    /// write that key (journal/bug-anchor-without-a-backup.md).
+    ///
+    /// Its shard has no backup, so it takes no write before the next epoch, which ends every attempt. Its leaf has
+    /// neither a lock nor a mark, so the former replica, which a recovery can use, has no further commit.
+    async fn check_final_anchor(&self, anchor: &[u8]) -> bool {
+        if self.session.has_all_backups() {
+            return false;
+        }
+        let leaf = self.reader.find_leaf(anchor).await;
+        let Some(leaf) = leaf.filter(|&it| !self.session.has_backup(it)) else { return false };
+        let lock_word = wait_for_reply(self.session.read_lock_word(leaf)).await.get_word(0);
+        matches!(lock_word, 0 | WRITTEN)
     }
 
     /// Runs a write that has no effect, but is evaluated under the lock of `anchor`. So it follows the commits of that

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use farleaf_fabric::SeededBug;
+use farleaf_pool::layout::NodeId;
 use futures::channel::oneshot;
 use futures::future::join_all;
 
@@ -95,6 +96,11 @@ impl EnvelopeReader {
             Some(_) => Decision::Undecided,
             None => Decision::Finished,
         })
+    }
+
+    /// Returns the leaf that has `key` now, unless that is frozen or its holder has answered.
+    pub(crate) async fn find_leaf(&self, key: &[u8]) -> Option<NodeId> {
+        (self.start_lookup)(key).await.ok()?.leaf
     }
 
     /// Returns what the leaf of `key` has for it.

@@ -103,17 +103,17 @@ fn batches_on_writable_keys_share_their_attempts_while_other_shards_have_no_back
     cluster.check_history();
 }
 
-/// A known issue: only a write to the anchor aborts a batch.
-#[test]
-#[should_panic = "blocked keys in writable leaves"]
-fn an_anchor_in_a_shard_without_a_backup_blocks_no_key_of_another_shard() {
+/// Kills the owner of batches of two distant keys after `step_count` steps of each, before the loss of the server.
+/// Returns the number of their keys in writable leaves that refuse a write.
+fn count_blocked_keys(step_count: usize) -> usize {
     let indexes = || (0..DEGRADED_KEY_COUNT).step_by(SAMPLE_STEP).map(|index| index + 1);
     let get_partner = |index| (index + DEGRADED_KEY_COUNT / 2) % DEGRADED_KEY_COUNT;
     let (mut cluster, worker, is_writable) = create_degraded_cluster(|cluster, _| {
         cluster.engine_options.timeout = Duration::from_secs(20);
         let owner = cluster.connect_worker();
+        let total_count = step_count * indexes().count() / 2;
         let mut delays =
-            (0..).map(move |step| Duration::from_secs(10) * u32::from(step >= indexes().count()));
+            (0..).map(move |step| Duration::from_secs(10) * u32::from(step >= total_count));
         cluster.network.get_fabric(owner).set_step_delays(move || delays.next().unwrap());
         for index in indexes().filter(|&index| index < get_partner(index)) {
             let mut batch = WriteBatch::new();
@@ -126,7 +126,19 @@ fn an_anchor_in_a_shard_without_a_backup_blocks_no_key_of_another_shard() {
     let writable = indexes().zip(is_writable).filter(|it| it.1);
     let is_blocked =
         |it: &(u64, bool)| cluster.execute(worker, create_put(&create_key(it.0), b"2")).is_err();
-    assert_eq!(writable.filter(is_blocked).count(), 0, "blocked keys in writable leaves");
+    writable.filter(is_blocked).count()
+}
+
+#[test]
+fn an_anchor_in_a_shard_without_a_backup_blocks_no_key_of_another_shard() {
+    assert_eq!(count_blocked_keys(2), 0, "blocked keys in writable leaves");
+}
+
+/// A commit record must stay until its intents are removed.
+#[test]
+#[should_panic = "known issue: blocked anchors in writable leaves"]
+fn an_intent_in_a_shard_without_a_backup_blocks_no_anchor_in_another_shard() {
+    assert_eq!(count_blocked_keys(3), 0, "known issue: blocked anchors in writable leaves");
 }
 
 #[test]

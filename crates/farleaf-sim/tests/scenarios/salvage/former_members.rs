@@ -1,5 +1,6 @@
 //! The copies on an evicted member, when another member is lost before they are replaced.
 
+mod batches;
 mod commit_marks;
 mod large_values;
 mod locked_leaves;
