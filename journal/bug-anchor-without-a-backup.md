@@ -28,7 +28,7 @@ In case 2, take two histories in which the lost backup has the record, and the o
 
 In case 3 the record must stay readable under the key that its intents name, and they cannot be rewritten. A write would have to be evaluated inside the record, and a later batch would need a second envelope on that key. A holder of an earlier release can do neither.
 
-Release 0.6.0 has format level 5, so both need a level 6. Neither was built.
+Both thus need decisions that are stored apart from their anchors. The tree has no reserved keys for them, and lookups, scans, snapshots, `check` and the salvage would all have to read them. That was not built: it would add a second path to every decision, for keys that are free again as soon as a server returns or is added.
 
 ## Tests
 

@@ -14,10 +14,10 @@
 | --- | --- |
 | After each use of the reserve, a worker pauses in proportion to that use and to the worker count, so that all together have a mean of 4 | It was built. All snapshots were then taken for 0.5% of the simulated time, and again 0 of 140 real dumps failed. But the median transaction took 0.66 to 0.79 s instead of 0.23 to 0.24 s, and 1.3 to 2% timed out instead of at most 0.1%, in four alternating runs. It also bounds only the mean. |
 | Batches never use the reserve | One client that keeps 24 snapshots could fail the transactions of all others. |
-| A third priority in a new call | Release 0.6.0 has format level 5 and would not know the call, so it needs a level 6. |
+| A third priority in a new call | A new call needs a format level, so it would not help a pool that has not been upgraded. |
 
 **Fix.** The id of a snapshot was 64 random bits, and its top 16 are now a tag for the priority. Earlier servers ignore it, so it needs no level. A server counts the snapshots of batches against a limit of their own, 32, and against no other. So they take nothing from a dump or from `SNAPSHOT CREATE`, and kept snapshots take nothing from them. The tag also limits RESP clients to 24 below format level 5. The rule that let a worker use one reserved snapshot is gone.
 
-**Cost.** A server can have 64 snapshots instead of 32, within the same `--snapshot-memory`. While a server of 0.6.0 is a member and clients keep 24 snapshots, a batch gets none. One in 32,768 snapshots of an earlier release has the tag of a lower priority by chance.
+**Cost.** A server can have 64 snapshots instead of 32, within the same `--snapshot-memory`. A server of an earlier release still counts all snapshots together. One in 32,768 snapshots of an earlier release has the tag of a lower priority by chance.
 
 **Tests.** `the_batches_of_many_workers_leave_snapshots_for_dumps` counted the time with exactly 32 snapshots, which no longer means a full server. It now keeps 31, and each dump must get the last. The others are `a_batch_of_reads_succeeds_beside_a_writer_while_all_snapshots_are_kept`, `the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps`, `clients_leave_snapshots_for_dumps_below_format_level_5` and `the_tag_of_an_id_selects_the_limit_and_brief_snapshots_count_for_no_other`.

@@ -164,7 +164,6 @@ impl Session {
                 primaries.map(|it| geometry.locate_image(it.primary.extent, NodeId(0)).offset);
             let length = u64::from(geometry.get_shard_nodes()) * NODE_BYTES as u64;
             let ranges = starts.map(|start| start..start + length).collect();
-            // A server of release 0.6.0 takes the priority from the call alone.
             if priority != SnapshotPriority::Normal
                 && self.get_format_level() >= FormatLevel::LEVEL_5
             {

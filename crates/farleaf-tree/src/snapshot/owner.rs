@@ -17,8 +17,8 @@ use crate::request::{Cause, Error, Response, SnapshotEnd, SnapshotHandle};
 const RENEWAL_INTERVAL: Duration = SNAPSHOT_TIMEOUT.checked_div(10).unwrap();
 /// Each attempt suspends all writes, so a failed one is followed by a random pause of up to this multiple of its time.
 const MAX_PAUSE_FACTOR: f64 = 8.0;
-/// A creation is repeated after this many refusals at the limit, since a release may be in flight, and release 0.6.0
-/// counts the brief snapshots of batches too.
+/// A creation is repeated after this many refusals at the limit, since a release may be in flight, and a server of an
+/// earlier version counts the brief snapshots of batches too.
 const MAX_REFUSAL_COUNT: usize = 4;
 
 pub(crate) struct SnapshotOwner {

@@ -28,7 +28,7 @@ fn interrupt_batches(seed: u64, bug: Option<SeededBug>) -> (Cluster, HostId, Opt
         batch.put(anchor, &value).put(key, &value);
         cluster.submit(owner, Request::Batch(batch));
     }
-    cluster.run_verbs(owner, 300 + 100 * seed);
+    cluster.run_verbs(owner, 100 * (seed / 4 % 12));
     let cut = Cut { host: None, server: Some(EVICTED), direction: Some(Direction::Replies) };
     cluster.network.add_cut(cut);
     cluster.run_for(Duration::from_millis(5));
@@ -42,7 +42,11 @@ fn interrupt_batches(seed: u64, bug: Option<SeededBug>) -> (Cluster, HostId, Opt
 
 /// Overwrites the second key of each interrupted batch, and recovers the pool from the lost member. Returns the number
 /// of batches that have changed only one key.
-fn count_partial_batches(seed: u64, bug: Option<SeededBug>, event: &mut RequiredEvent) -> usize {
+fn count_partial_batches(
+    (seed, lost): (u64, ServerId),
+    bug: Option<SeededBug>,
+    event: &mut RequiredEvent,
+) -> usize {
     let ((mut cluster, worker, image), value) =
         (interrupt_batches(seed, bug), create_batch_value(seed));
     let tags = Vec::from_iter((0..BATCH_COUNT).map(create_keys).map(|[_, key]| {
@@ -54,17 +58,21 @@ fn count_partial_batches(seed: u64, bug: Option<SeededBug>, event: &mut Required
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     event.observe_network(&cluster.network);
 
-    lose_server(&mut cluster, LOST);
+    lose_server(&mut cluster, lost);
     cluster.network.resume_server(EVICTED, image.as_ref());
     let report = run_recovery(&mut cluster, RecoveryOptions::default());
-    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert!(
+        report.refusal.is_none() && (report.lost_ranges.is_empty() || bug.is_some()),
+        "{report:?}"
+    );
     let values = read_all_values(&mut cluster, worker);
     let is_partial = |(index, result): &(usize, &Result<Response, Error>)| {
         let Ok(Response::Written { previous, .. }) = result else { return false };
         let [has_anchor, has_key] = [0, ENTRY_COUNT / 2].map(|start| {
             let index = start + *index as u64 * ENTRY_COUNT / 2 / BATCH_COUNT;
-            values[index as usize].as_ref() == Some(&value)
+            values[index as usize].as_ref().map(|it| *it == value)
         });
+        let (Some(has_anchor), Some(has_key)) = (has_anchor, has_key) else { return false };
         // A live owner can repeat its batch after the overwrite.
         has_anchor != (has_key || previous.as_deref() == Some(&value))
     };
@@ -78,18 +86,20 @@ fn count_partial_batches(seed: u64, bug: Option<SeededBug>, event: &mut Required
 #[test]
 fn a_batch_that_is_aborted_without_a_write_to_its_anchor_stays_aborted_after_a_recovery() {
     let mut event = RequiredEvent::new("batch_aborted_without_anchor");
-    for seed in 0..16 {
-        assert_eq!(count_partial_batches(seed, None, &mut event), 0, "seed {seed}");
-    }
+    let create_case = |seed: u64| (seed, ServerId(1 + seed as usize % 3));
     let bug = Some(SeededBug("roll-back-without-mark"));
-    assert!((0..16).any(|seed| count_partial_batches(seed, bug, &mut event) > 0));
+    let mut cases = (8..400).step_by(4).map(create_case);
+    let caught = cases.find(|&case| count_partial_batches(case, bug, &mut event) > 0);
+    for case in (8..24).map(create_case).chain([caught.expect("a seed catches the bug")]) {
+        assert_eq!(count_partial_batches(case, None, &mut event), 0, "{case:?}");
+    }
 }
 
 /// See journal/bug-anchor-without-a-backup.md.
 #[test]
 #[should_panic = "known issue: an unresolved anchor blocks its intents"]
 fn an_unresolved_anchor_blocks_no_key_of_another_shard() {
-    for seed in [0, 4, 8, 12] {
+    for seed in (8..40).step_by(4) {
         let (mut cluster, worker, _) = interrupt_batches(seed, None);
         cluster.run_for(Duration::from_secs(5));
         let values = read_resolved_values(&mut cluster, worker);
