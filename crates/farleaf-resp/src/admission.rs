@@ -79,7 +79,9 @@ pub(crate) struct Grant {
     pub(crate) is_admitted: [bool; LANES.len()],
     /// The memory of the connection at which it starts no further command.
     pub(crate) allowed_bytes: usize,
-    /// Whether an incomplete reply, request or transaction may grow beyond that.
+    /// The values that a batch may return beyond that, if its connection has no other operation and no unsent reply.
+    pub(crate) max_batch_value_bytes: usize,
+    /// Whether an incomplete reply, request or transaction may grow beyond `allowed_bytes`.
     pub(crate) is_exempt: bool,
     /// Whether half of the memory that is divided equally has gone. The rest is kept for small requests.
     pub(crate) is_reserve_low: bool,
@@ -143,9 +145,9 @@ impl Admission {
     /// Returns whether over a quarter of the budget is allocated. Running reads have only reserved their memory.
     #[inline]
     pub(crate) fn has_large_buffers(&self) -> bool {
-        let [read_bytes, batch_bytes] =
-            [Lane::Read, Lane::ReadBatch].map(|lane| self.running.reserved_bytes[lane as usize]);
-        self.used_bytes > self.budget_bytes / 4 + read_bytes + batch_bytes
+        let read_bytes = [Lane::Read, Lane::ReadBatch, Lane::Count]
+            .map(|lane| self.running.reserved_bytes[lane as usize]);
+        self.used_bytes > self.budget_bytes / 4 + read_bytes.iter().sum::<usize>()
     }
 
     #[inline]
@@ -158,15 +160,23 @@ impl Admission {
         LANES.into_iter().any(|lane| self.waiters.get_length(lane) > 0)
     }
 
+    /// Returns the index of the connection that has the exemption, if another one waits for it.
+    pub(crate) fn get_contended_holder(&self) -> Option<usize> {
+        self.exemption.get_contended_holder()
+    }
+
     /// Returns whether a connection waits in a lane, or has asked for the exemption in vain since the last call.
     pub(crate) fn take_contention_flag(&mut self) -> bool {
         std::mem::take(&mut self.exemption.is_awaited) || self.has_waiters()
     }
 
-    /// Returns whether a connection that polls for the exemption or for a large read can continue now.
+    /// Returns whether a connection that polls for the exemption or for a large read, or that waits in a lane, can
+    /// continue now.
     #[inline]
     pub(crate) fn take_progress_flag(&mut self) -> bool {
-        std::mem::take(&mut self.large_reads.has_advanced) || self.exemption.can_pass()
+        std::mem::take(&mut self.large_reads.has_advanced)
+            || self.exemption.can_pass()
+            || self.find_servable_lane().is_some()
     }
 
     /// Returns whether only incomplete commands and unsent replies exhaust the budget. One connection
@@ -179,8 +189,12 @@ impl Admission {
     /// do not count here. A range delete can hold them for any time, so they are limited as buffers are.
     #[inline]
     fn is_exhausted(&self, lane: Lane) -> bool {
-        // Stalled writes and deletes together must leave memory for reads.
-        let max_bytes = self.budget_bytes / if lane == Lane::Delete { 8 } else { 2 };
+        // Stalled writes, deletes and long counts together must leave memory for reads.
+        let max_bytes = match lane {
+            Lane::Delete => self.budget_bytes / 8,
+            Lane::Count => self.budget_bytes / 4,
+            Lane::Read | Lane::Write | Lane::ReadBatch => self.budget_bytes / 2,
+        };
         self.running.counts[lane as usize] >= MAX_RUNNING_COUNT
             || self.running.reserved_bytes[lane as usize] >= max_bytes
             || self.get_free_bytes() == 0
@@ -202,6 +216,7 @@ impl Admission {
             command_limit: self.fairness.get_command_limit(now),
             is_admitted: [false; LANES.len()],
             allowed_bytes: 0,
+            max_batch_value_bytes: 0,
             is_exempt: false,
             is_reserve_low: self.get_free_bytes() < self.budget_bytes / 8,
             can_run_large_read: self.large_reads.can_run(account.index),
@@ -220,6 +235,10 @@ impl Admission {
         grant.can_run_large_read |= grant.is_exempt;
         grant.window = MAX_WINDOW;
         grant.allowed_bytes = self.compute_allowed_bytes(account, account_count, started_at);
+        // A batch cannot be divided like a pipeline or a page, so it may borrow from the first half of the reserve.
+        let reserve_bytes = self.get_free_bytes().min(self.budget_bytes / 4);
+        grant.max_batch_value_bytes = (grant.allowed_bytes.saturating_sub(account.used_bytes))
+            .max(reserve_bytes.saturating_sub(self.budget_bytes / 8) / 2);
         let share_count = dequeued_lane.map_or(0, |lane| self.waiters.get_length(lane)) + 1;
         if share_count > 1 && !self.waiters.is_newest_first(now) {
             // Equal shares let the whole queue advance in the time that the running operations take.
@@ -274,6 +293,7 @@ impl Admission {
     pub(crate) fn set_used_bytes(&mut self, account: &mut Account, used_bytes: usize) {
         self.used_bytes = self.used_bytes - account.used_bytes + used_bytes;
         account.used_bytes = used_bytes;
+        self.exemption.limit_byte_count(account.index, used_bytes);
     }
 
     /// Counts the memory of `account` toward that of the unauthenticated connections, unless it `is_authenticated`.
@@ -336,13 +356,17 @@ impl Admission {
     /// Returns the lane and the index of the next connection to serve, if there is capacity. It may have stopped waiting.
     #[inline]
     pub(crate) fn pop_waiter(&mut self, now: Instant) -> Option<(Lane, usize)> {
-        let can_serve = |&lane: &Lane| {
+        let lane = self.find_servable_lane()?;
+        Some((lane, self.waiters.pop_waiter(lane, now)?))
+    }
+
+    #[inline]
+    fn find_servable_lane(&self) -> Option<Lane> {
+        LANES.into_iter().rfind(|&lane| {
             self.waiters.get_length(lane) > 0
                 && !self.is_exhausted(lane)
                 && !self.is_exhausted(Lane::Read)
-        };
-        let lane = LANES.into_iter().rfind(can_serve)?;
-        Some((lane, self.waiters.pop_waiter(lane, now)?))
+        })
     }
 
     pub(crate) fn retain_waiters(&mut self, is_waiting: impl FnMut(Lane, usize) -> bool) {
@@ -378,7 +402,7 @@ mod tests {
         admission.add_operation(&mut reader, lane, 128 << 20);
         admission.set_used_bytes(&mut reader, 128 << 20);
         let grant = admission.create_grant(&mut other, 2, now, None, now);
-        assert_eq!(grant.is_admitted, [true, true, true, false]);
+        assert_eq!(grant.is_admitted, [true, true, true, false, true]);
     }
 
     #[test]
@@ -389,7 +413,7 @@ mod tests {
         (0..MAX_RUNNING_COUNT).for_each(|_| admission.add_operation(&mut writer, Lane::Write, 0));
         admission.push_waiter(&mut writer, Lane::Write, now);
         let grant = admission.create_grant(&mut deleter, 2, now, None, now);
-        assert_eq!(grant.is_admitted, [true, false, true, true]);
+        assert_eq!(grant.is_admitted, [true, false, true, true, true]);
         admission.push_waiter(&mut deleter, Lane::Delete, now);
         assert_eq!([0; 2].map(|_| admission.pop_waiter(now).map(|it| it.1)), [Some(1), None]);
     }

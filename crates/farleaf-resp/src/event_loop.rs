@@ -24,7 +24,7 @@ use crate::shared::Shared;
 use crate::timeouts::{PollHistory, RangeDeadlines};
 use busy_poll::BusyPoll;
 use operations::Tag;
-use run_queue::RunQueue;
+use run_queue::{RunQueue, TurnClass};
 
 /// The interval at which timeouts are checked and metrics are published is this fraction of the
 /// operation timeout, within the bounds.
@@ -48,6 +48,8 @@ pub(crate) struct EventLoop {
     /// Indexed by token.
     connections: Slab<Connection>,
     run_queue: RunQueue,
+    /// When the last iteration finished the turns of the ready connections.
+    turns_ended_at: Instant,
     busy_poll: BusyPoll,
     admission: Admission,
     range_deadlines: Rc<RangeDeadlines>,
@@ -92,6 +94,7 @@ impl EventLoop {
             inbox,
             connections: Slab::new(),
             run_queue: RunQueue::default(),
+            turns_ended_at: Instant::now(),
             busy_poll: BusyPoll::default(),
             range_deadlines,
             observed_at: Instant::now(),
@@ -153,10 +156,7 @@ impl EventLoop {
         if self.inbox.is_closed() && self.cancellation_deadline.is_none() {
             self.start_shutdown(now);
         }
-        for _ in 0..self.run_queue.get_ready_count() {
-            let index = self.run_queue.pop_ready().expect("the count was read above");
-            self.run_connection(index, None, now);
-        }
+        self.run_ready_connections(now);
         if self.next_maintenance_at <= now {
             self.run_maintenance(now);
         }
@@ -193,7 +193,9 @@ impl EventLoop {
         let (index, serial_number) = (self.connections.vacant_key(), self.counters.accepted_count);
         socket.register(self.worker.get_registry(), Token(index))?;
         self.connections.insert(Connection::new(socket, index, serial_number, &self.shared, now)?);
-        self.run_queue.add_connection(index);
+        let is_open = self.shared.options.users.is_empty() && self.shared.options.tls.is_none();
+        let class = if is_open { TurnClass::Normal } else { TurnClass::Unauthenticated };
+        self.run_queue.add_connection(index, class);
         self.counters.accepted_count += 1;
         Ok(())
     }
@@ -213,7 +215,7 @@ impl EventLoop {
                     self.admission.record_abandonment(now);
                     self.has_cancellation |= connection.cancel_commands(usize::MAX);
                 }
-                self.run_queue.push_now(event.token().0);
+                self.run_queue.push_event(event.token().0, self.observed_at);
             }
         }
     }

@@ -15,13 +15,22 @@ use crate::slow_log::MAX_SLOW_LOG_LENGTH;
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
 /// Bounds the reply to `COMMAND INFO`, which is far longer than its request.
 const MAX_COMMAND_NAMES: usize = 1024;
+/// Bounds the time of one `INFO` or `CONFIG GET`, which compares each argument with each section or setting.
+const MAX_SELECTOR_COUNT: usize = 1024;
 
 /// `INFO [section ...]`, with each field that `redis-cli --stat` prints.
 ///
 /// A count of the keys would have to wait for the pool, and both tools take a missing count as 0. redis_exporter reads the
 /// field `db0`, and passes `NaN` on. `--stat` always prints an integer, from the first occurrence of the
 /// text `db0:keys`. That is -1, which is what `INFO` of Redis has for a figure without a value.
-pub(crate) fn write_info(arguments: Arguments<'_>, shared: &Shared, encoder: &mut Encoder<'_>) {
+pub(crate) fn write_info(
+    arguments: Arguments<'_>,
+    shared: &Shared,
+    encoder: &mut Encoder<'_>,
+) -> Result<(), Refusal> {
+    if arguments.len() - 1 > MAX_SELECTOR_COUNT {
+        return Err(Refusal::Invalid("INFO takes at most 1024 sections"));
+    }
     let snapshots = shared.copy_snapshots();
     let sum_threads =
         |get_value: fn(&Snapshot) -> u64| snapshots.iter().map(|it| get_value(it)).sum::<u64>();
@@ -52,6 +61,7 @@ pub(crate) fn write_info(arguments: Arguments<'_>, shared: &Shared, encoder: &mu
     };
     let sections = text.split("\n\n").filter(is_requested).map(|section| format!("{section}\n"));
     encoder.write_text(&Vec::from_iter(sections).join("\n").replace('\n', "\r\n"));
+    Ok(())
 }
 
 pub(crate) fn read_resident_bytes() -> Option<usize> {
@@ -158,6 +168,8 @@ pub(crate) fn write_config(
     }
     if arguments.len() < 3 {
         return Err(Refusal::WrongArity("config|get"));
+    } else if arguments.len() - 2 > MAX_SELECTOR_COUNT {
+        return Err(Refusal::Invalid("CONFIG GET takes at most 1024 patterns"));
     }
     let max_connections = shared.get_max_connections().to_string();
     let slow_log_threshold_us = shared.options.slow_log_threshold.as_micros().to_string();

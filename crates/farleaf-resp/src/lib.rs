@@ -26,6 +26,7 @@ mod exposition;
 mod http;
 mod inline;
 mod introspection;
+mod log_limiter;
 mod metrics;
 mod options;
 mod parser;

@@ -123,7 +123,10 @@ fn parse_class(text: &mut &[u8]) -> Token {
             [first, b'-', last, ..] => ([first.min(last), first.max(last)], 3),
             [byte, ..] => ([byte, byte], 1),
         };
-        (bounds[0]..=bounds[1]).for_each(|it| bits[usize::from(it / 128)] |= 1 << (it % 128));
+        for (word, start) in bits.iter_mut().zip([0, 128]) {
+            let get_mask_from = |byte: u32| u128::MAX.unbounded_shl(byte.saturating_sub(start));
+            *word |= get_mask_from(bounds[0].into()) & !get_mask_from(u32::from(bounds[1]) + 1);
+        }
         rest = &rest[length..];
     }
     *text = rest.get(1..).unwrap_or_default();
@@ -138,6 +141,16 @@ mod tests {
     fn the_prefix_ends_at_the_first_wildcard() {
         for (text, expected) in [("a:*:b", "a:"), (r"a\*b?", "a*b"), ("[a]b", ""), (r"a\", r"a\")] {
             assert_eq!(Pattern::parse(text.as_bytes()).unwrap().get_prefix(), expected.as_bytes());
+        }
+    }
+
+    #[test]
+    fn a_range_in_a_class_matches_exactly_its_bytes() {
+        for (first, last) in [(0, 255), (b'a', b'a'), (5, 127), (127, 128), (128, 255), (200, 100)]
+        {
+            let pattern = Pattern::parse(&[b'[', first, b'-', last, b']']).unwrap();
+            let matched = (0..=255).filter(|&byte| pattern.matches(&[byte]));
+            assert!(matched.eq(first.min(last)..=first.max(last)), "{first}-{last}");
         }
     }
 

@@ -8,7 +8,9 @@ use farleaf_socket::ByteQueue;
 
 use crate::commands::KeysCommand;
 use crate::encoder::{Encoder, Protocol};
-use crate::reply_format::{ReplyPlan, Source, has_found_key, write_error, write_response};
+use crate::reply_format::{
+    Overflow, ReplyPlan, Source, has_found_key, write_error, write_response,
+};
 use crate::reservation::{OPERATION_BYTES, measure_result};
 use crate::scheduler::{OperationResult, Scheduler};
 
@@ -43,7 +45,7 @@ pub(crate) struct Replies {
     /// One for each `Source::Planned` in `queue`.
     plans: VecDeque<ReplyPlan>,
     aggregate: Aggregate,
-    /// The rest of a reply to `MGET`, which is passed on in pieces so that it is never held twice.
+    /// The rest of a reply to `MGET` or to a batch, which is passed on in pieces so that it is never held twice.
     remainder: ByteQueue,
     /// Whether the oldest command found the connection idle, as the first of a pipeline does.
     is_oldest_first: bool,
@@ -80,10 +82,14 @@ impl Replies {
         key_count * measured_bytes.checked_div(result_count).unwrap_or(default_bytes)
     }
 
-    /// Returns the size of the values that wait for the last key of their `MGET`.
+    /// Returns the size of the values that wait for the last key of their `MGET`, or of those that the oldest command may
+    /// return if that is a batch.
     #[inline]
     pub(crate) fn get_incomplete_length(&self) -> usize {
-        self.aggregate.encoded_values.get_length()
+        match (self.plans.front(), self.queue.front()) {
+            (Some(ReplyPlan::Batch(reply)), Some((Source::Planned, _))) => reply.max_value_bytes,
+            _ => self.aggregate.encoded_values.get_length(),
+        }
     }
 
     pub(crate) fn get_capacity_bytes(&self) -> usize {
@@ -152,11 +158,15 @@ impl Replies {
                     aggregate.start_reply(command, &mut encoder).map(|rest| self.remainder = rest)
                 }
                 _ => {
-                    let Some(result) = scheduler.get_oldest_result() else { return };
+                    let Some(result) = scheduler.get_oldest_result_mut() else { return };
                     let plan = self.plans.pop_front_if(|_| matches!(source, Source::Planned));
                     let outcome =
-                        result.as_ref().map_err(Error::clone).map(|response| match plan {
-                            Some(plan) => plan.write_response(&mut encoder, response),
+                        result.as_mut().map_err(|error| error.clone()).map(|response| match plan {
+                            Some(plan) => {
+                                let mut overflow =
+                                    Overflow { max_length, chunks: &mut self.remainder };
+                                plan.write_response(&mut encoder, response, &mut overflow);
+                            }
                             None => write_response(&mut encoder, response, source),
                         });
                     scheduler.remove_oldest();

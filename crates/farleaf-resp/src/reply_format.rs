@@ -1,11 +1,13 @@
 //! The encoding of the reply to one command from the results of its operations.
 
-use farleaf::{BatchOutcome, Entries, Error, Response};
+use farleaf::{Entries, Error, Response};
+use farleaf_socket::ByteQueue;
 
 use crate::commands::{KeysCommand, Property};
 use crate::cursor::encode_cursor;
 use crate::encoder::Encoder;
 use crate::pattern::Pattern;
+use crate::scheduler::OperationResult;
 
 /// What a reply is made from.
 #[derive(Clone, Copy)]
@@ -44,13 +46,37 @@ impl ReplyPlan {
         }
     }
 
-    pub(crate) fn write_response(&self, encoder: &mut Encoder<'_>, response: &Response) {
+    /// Takes the results out of the `response` to a batch, and frees each once it is encoded.
+    pub(crate) fn write_response(
+        &self,
+        encoder: &mut Encoder<'_>,
+        response: &mut Response,
+        overflow: &mut Overflow<'_>,
+    ) {
         match (self, response) {
-            (Self::Batch(reply), Response::Batch(outcome)) => reply.write_outcome(encoder, outcome),
+            (Self::Batch(reply), Response::Batch(outcome)) => {
+                reply.write_outcome(encoder, std::mem::take(&mut outcome.results), overflow);
+            }
             (Self::MatchingKeys(pattern), Response::Keys { keys, cursor }) => {
                 write_keys(encoder, keys, *cursor, |key| pattern.matches(key));
             }
-            _ => unreachable!("{response:?} answers another request"),
+            (_, response) => unreachable!("{response:?} answers another request"),
+        }
+    }
+}
+
+/// The chunks that take the output of an encoder beyond `max_length`. One buffer would hold a large reply once more.
+pub(crate) struct Overflow<'a> {
+    pub(crate) max_length: usize,
+    pub(crate) chunks: &'a mut ByteQueue,
+}
+
+impl Overflow<'_> {
+    #[inline]
+    fn move_excess(&mut self, encoder: &mut Encoder<'_>) {
+        if encoder.bytes.len() > self.max_length {
+            self.chunks.push_bytes(&encoder.bytes[self.max_length..]);
+            encoder.bytes.truncate(self.max_length);
         }
     }
 }
@@ -61,6 +87,8 @@ pub(crate) struct BatchReply {
     sources: Vec<Source>,
     literals: Vec<u8>,
     pub(crate) is_array: bool,
+    /// The largest size of the values that the batch returns.
+    pub(crate) max_value_bytes: usize,
 }
 
 impl BatchReply {
@@ -77,53 +105,65 @@ impl BatchReply {
         self.sources.push(Source::Literal(reply.len()));
     }
 
-    fn write_outcome(&self, encoder: &mut Encoder<'_>, outcome: &BatchOutcome) {
+    fn write_outcome(
+        &self,
+        encoder: &mut Encoder<'_>,
+        results: Vec<OperationResult>,
+        overflow: &mut Overflow<'_>,
+    ) {
         if self.is_array {
             let replies = self.sources.iter().filter(|it| !matches!(it, Source::IdempotencyKey));
             encoder.start_array(replies.count());
         }
-        let (mut literals, mut results) = (&self.literals[..], &outcome.results[..]);
+        let (mut literals, mut results) = (&self.literals[..], results.into_iter());
         for &source in &self.sources {
             let result_count = match source {
                 Source::Literal(length) => {
                     let reply = literals.split_off(..length).expect("the bytes were added");
                     encoder.bytes.extend(reply);
+                    overflow.move_excess(encoder);
                     continue;
                 }
                 Source::Keys(_, count) | Source::Pairs { pair_count: count, .. } => count,
                 _ => 1,
             };
-            let results = results.split_off(..result_count).expect("each operation has a result");
-            match results.iter().find_map(|result| result.as_ref().err()) {
+            let error = results.as_slice()[..result_count].iter().find_map(|it| it.as_ref().err());
+            let (error, mut responses) =
+                (error.cloned(), results.by_ref().take(result_count).flatten());
+            match error {
                 _ if matches!(source, Source::IdempotencyKey) => {}
-                Some(error) => write_error(encoder, error),
-                None => write_responses(encoder, results.iter().flatten(), source),
+                Some(error) => write_error(encoder, &error),
+                None => write_responses(encoder, &mut responses, source, overflow),
             }
+            responses.for_each(drop);
+            overflow.move_excess(encoder);
         }
     }
 }
 
 /// Writes the reply to one command of a batch.
-fn write_responses<'a>(
+fn write_responses(
     encoder: &mut Encoder<'_>,
-    mut responses: impl Iterator<Item = &'a Response>,
+    mut responses: impl Iterator<Item = Response>,
     source: Source,
+    overflow: &mut Overflow<'_>,
 ) {
     match source {
         Source::Keys(KeysCommand::MultiGet, key_count) => {
             encoder.start_array(key_count);
-            responses.for_each(|response| write_response(encoder, response, source));
+            for response in responses {
+                write_response(encoder, &response, source);
+                overflow.move_excess(encoder);
+            }
         }
-        Source::Keys(..) => {
-            encoder.write_integer(responses.filter(|it| has_found_key(it)).count() as i64)
-        }
+        Source::Keys(..) => encoder.write_integer(responses.filter(has_found_key).count() as i64),
         Source::Pairs { is_conditional: false, .. } => encoder.write_status("OK"),
         Source::Pairs { .. } => {
             let is_applied =
                 responses.all(|it| matches!(it, Response::Written { applied: true, .. }));
             encoder.write_integer(is_applied.into());
         }
-        _ => responses.for_each(|response| write_response(encoder, response, source)),
+        _ => responses.for_each(|response| write_response(encoder, &response, source)),
     }
 }
 

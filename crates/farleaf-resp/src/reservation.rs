@@ -23,6 +23,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 16;
 const MAX_PAGE_BYTES: usize = (1 << 20) + MAX_ENTRY_BYTES;
 /// Few pages have more entries than this, whatever their limit.
 const MAX_RESERVED_ENTRIES: usize = 1 << 15;
+/// A count reads one page at a time, and the leaves of that page. Its further pages come from a fixed limit of the worker.
+pub(crate) const COUNT_BYTES: usize = OPERATION_BYTES + COPY_COUNT * MAX_PAGE_BYTES;
+const LISTED_KEY_BYTES: usize = MAX_KEY_BYTES + ENTRY_OVERHEAD_BYTES;
 /// About this many of the longest keys complete the last leaf of a listing.
 const LEAF_KEY_COUNT: usize = 128;
 
@@ -46,7 +49,11 @@ impl SizeEstimate {
         let byte_count = match request {
             Request::Get(_) => self.value_length,
             Request::Write(write) => measure_write(write),
-            // The value of a read in a batch cannot be discarded.
+            // The value of a read in a batch cannot be discarded. It is freed as its reply is encoded.
+            Request::Batch(batch) if batch.is_read_only() => {
+                let operation_bytes = COPY_COUNT * OPERATION_BYTES + MAX_VALUE_BYTES;
+                return OPERATION_BYTES + batch.get_operations().len() * operation_bytes;
+            }
             Request::Batch(batch) => (batch.get_operations().iter())
                 .map(|operation| match operation {
                     BatchOperation::Get(_) => OPERATION_BYTES + MAX_VALUE_BYTES,
@@ -57,13 +64,16 @@ impl SizeEstimate {
                 (limit * self.entry_length.unwrap_or(MAX_ENTRY_BYTES)).min(MAX_PAGE_BYTES)
                     + limit.min(MAX_RESERVED_ENTRIES) * ENTRY_OVERHEAD_BYTES
             }
-            &Request::ListKeys { min_count, .. } => {
-                (min_count + LEAF_KEY_COUNT) * (MAX_KEY_BYTES + ENTRY_OVERHEAD_BYTES)
-            }
+            Request::Count { .. } => return COUNT_BYTES,
+            &Request::ListKeys { min_count, .. } => (min_count + LEAF_KEY_COUNT) * LISTED_KEY_BYTES,
             // Its lookup cannot be discarded and repeated.
             Request::AtSnapshot(_, read) if matches!(**read, Request::Get(_)) => MAX_VALUE_BYTES,
             Request::AtSnapshot(_, scan) => return self.get_reservation(scan),
-            _ => 0,
+            // The range deletes of a worker share a fixed number of passes, and a snapshot is in the memory servers.
+            Request::DeleteRange(_)
+            | Request::CreateSnapshot
+            | Request::CreateLowPrioritySnapshot => 0,
+            Request::Load(entries) => entries.get_byte_count(),
         };
         OPERATION_BYTES + COPY_COUNT * byte_count
     }
@@ -90,6 +100,11 @@ impl SizeEstimate {
     }
 }
 
+/// Returns the `min_count`, at least 1, of a listing that takes at most `byte_count`.
+pub(crate) fn get_listing_count(byte_count: usize) -> usize {
+    (byte_count / (COPY_COUNT * LISTED_KEY_BYTES)).saturating_sub(LEAF_KEY_COUNT).max(1)
+}
+
 /// Returns the bytes of `write` and of its largest result.
 #[inline]
 fn measure_write(write: &Write) -> usize {
@@ -114,7 +129,7 @@ pub(crate) fn measure_result(result: &Result<Response, Error>) -> usize {
             COPY_COUNT * (entries.get_byte_count() + entries.len() * ENTRY_OVERHEAD_BYTES)
         }
         Ok(Response::Batch(outcome)) => {
-            outcome.results.iter().map(|it| size_of_val(it) + measure_result(it)).sum()
+            outcome.results.iter().map(|it| size_of_val(it) + measure_result(it) / COPY_COUNT).sum()
         }
         _ => 0,
     }

@@ -400,6 +400,15 @@ impl Scheduler {
         }
     }
 
+    /// As [`Scheduler::get_oldest_result`], for a caller that consumes the result and then removes the operation.
+    #[inline]
+    pub(crate) fn get_oldest_result_mut(&mut self) -> Option<&mut OperationResult> {
+        match &mut self.operations.front_mut()?.state {
+            State::Finished(result) => Some(result),
+            _ => None,
+        }
+    }
+
     /// Removes the oldest operation, which has finished.
     #[inline]
     pub(crate) fn remove_oldest(&mut self) {

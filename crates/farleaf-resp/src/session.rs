@@ -114,6 +114,14 @@ impl Session {
         matches!(&self.transaction, TransactionState::Open(it) if it.is_read_only())
     }
 
+    /// Returns the largest size of the values in the reply to the next `EXEC`.
+    pub(crate) fn get_max_value_bytes(&self) -> usize {
+        match &self.transaction {
+            TransactionState::Open(transaction) => transaction.get_max_value_bytes(),
+            _ => 0,
+        }
+    }
+
     /// Returns whether `command` is added to a transaction instead of running.
     #[inline]
     pub(crate) fn queues_command(&self, command: Command) -> bool {
@@ -222,7 +230,7 @@ impl Session {
                 encoder.write_status("OK");
             }
             (LocalCommand::Auth, _) => return Err(Refusal::WrongArity("auth")),
-            (LocalCommand::Info, _) => write_info(arguments, shared, &mut encoder),
+            (LocalCommand::Info, _) => write_info(arguments, shared, &mut encoder)?,
             (LocalCommand::Client, _) => self.run_client_command(arguments, &mut encoder)?,
             (LocalCommand::Command, _) => write_commands(arguments, &mut encoder)?,
             (LocalCommand::Config, _) => write_config(arguments, shared, &mut encoder)?,
@@ -279,8 +287,10 @@ impl Session {
         let users = &shared.options.users;
         let name = users.find_name(user);
         let Some(role) = users.authenticate(user, password) else {
-            let (client, _) = self.describe_client();
-            tracing::warn!(%client, user = name.unwrap_or("(unknown)"), "a login has failed");
+            if shared.failed_login_log.admit_line() {
+                let (client, _) = self.describe_client();
+                tracing::warn!(%client, user = name.unwrap_or("(unknown)"), "a login has failed");
+            }
             return Err(Refusal::WrongPassword);
         };
         self.set_user(name.unwrap_or(DEFAULT_USER), role);

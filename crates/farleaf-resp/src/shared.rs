@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Instant;
 
 use crate::clients::ClientList;
+use crate::log_limiter::LogLimiter;
 use crate::metrics::Snapshot;
 use crate::options::ServerOptions;
 use crate::slow_log::SlowLog;
@@ -14,6 +15,9 @@ pub(crate) struct Shared {
     pub(crate) started_at: Instant,
     pub(crate) slow_log: SlowLog,
     pub(crate) clients: ClientList,
+    pub(crate) failed_login_log: LogLimiter,
+    /// For the unauthenticated connections that the server closes.
+    pub(crate) eviction_log: LogLimiter,
     /// Set before the first connection is accepted.
     pub(crate) max_connections: OnceLock<usize>,
     /// See [`Server::take_large_buffer_flag`](crate::Server::take_large_buffer_flag).
@@ -30,6 +34,8 @@ impl Shared {
             started_at: Instant::now(),
             slow_log: SlowLog::default(),
             clients: ClientList::default(),
+            failed_login_log: LogLimiter::new("failed logins"),
+            eviction_log: LogLimiter::new("closed unauthenticated connections"),
             max_connections: OnceLock::new(),
             has_large_buffers: AtomicBool::new(false),
         }

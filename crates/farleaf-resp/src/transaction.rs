@@ -1,7 +1,8 @@
 //! Translates `MSET`, `MSETNX`, `ONCE` and the commands between `MULTI` and `EXEC` into atomic batches.
 
 use farleaf::{
-    BatchOperation, Error, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, Request, WriteBatch,
+    BatchOperation, Error, MAX_BATCH_KEY_BYTES, MAX_BATCH_OPERATIONS, MAX_VALUE_BYTES, Request,
+    WriteBatch,
 };
 use rustc_hash::FxHashSet;
 
@@ -80,6 +81,11 @@ impl Transaction {
         self.batch.is_read_only()
     }
 
+    /// Returns the largest size of the values in its reply.
+    pub(crate) fn get_max_value_bytes(&self) -> usize {
+        self.returned_count * MAX_VALUE_BYTES
+    }
+
     /// Adds a command whose `reply` does not depend on the index.
     pub(crate) fn add_literal(&mut self, reply: &[u8]) -> Result<(), Refusal> {
         self.reply.add_literal(reply);
@@ -89,6 +95,7 @@ impl Transaction {
     /// Returns the batch and the plan of its reply, which is an array of all replies if `is_array`.
     pub(crate) fn finish(mut self, is_array: bool) -> (Request, BatchReply) {
         self.reply.is_array = is_array;
+        self.reply.max_value_bytes = self.get_max_value_bytes();
         (Request::Batch(self.batch), self.reply)
     }
 

@@ -6,6 +6,7 @@ mod bench;
 mod bottlenecks;
 mod chaos;
 mod data;
+mod floods;
 mod launchers;
 mod losses;
 mod maintenance;

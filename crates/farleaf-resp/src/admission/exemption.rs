@@ -1,6 +1,6 @@
 //! The right of one connection at a time to keep a reply or an incomplete request outside of the memory budget.
 //!
-//! A reply to `MGET` can exceed any share, and stays for as long as its client takes to read it. So does a
+//! A reply to `MGET` or `EXEC` can exceed any share, and stays for as long as its client takes to read it. So does a
 //! request or a transaction for as long as its client takes to send it. The oldest command that waits for the exemption
 //! gets it next, and gets the shared memory that becomes free meanwhile.
 
@@ -29,6 +29,20 @@ impl Exemption {
     #[inline]
     pub(super) fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    /// Returns the index of the holder, if a connection waits.
+    pub(super) fn get_contended_holder(&self) -> Option<usize> {
+        self.holder_index.filter(|_| !self.waiters.is_empty())
+    }
+
+    /// If the connection at `index` is the holder, applies the exemption to at most its `used_bytes`. The results of a
+    /// batch can be far smaller than their reservation.
+    #[inline]
+    pub(super) fn limit_byte_count(&mut self, index: usize, used_bytes: usize) {
+        if self.is_holder(index) {
+            self.byte_count = self.byte_count.min(used_bytes);
+        }
     }
 
     /// Makes the connection at `index`, whose timeout began at `started_at`, the holder and returns `true`. If

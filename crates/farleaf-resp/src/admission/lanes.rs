@@ -17,6 +17,8 @@ pub(crate) enum Lane {
     Delete,
     /// Transactions that only read. Each reserves the largest value for all of its keys, and can wait for a snapshot.
     ReadBatch,
+    /// Counts of ranges. Each reserves the largest page, and can run for longer than a timeout.
+    Count,
 }
 
 impl Lane {
@@ -24,6 +26,7 @@ impl Lane {
     pub(crate) fn for_request(request: &Request) -> Self {
         match request.is_read() {
             true if matches!(request, Request::Batch(_)) => Self::ReadBatch,
+            true if matches!(request, Request::Count { .. }) => Self::Count,
             true => Self::Read,
             false if request.is_delete() => Self::Delete,
             false => Self::Write,
@@ -31,7 +34,8 @@ impl Lane {
     }
 }
 
-pub(crate) const LANES: [Lane; 4] = [Lane::Read, Lane::Write, Lane::Delete, Lane::ReadBatch];
+pub(crate) const LANES: [Lane; 5] =
+    [Lane::Read, Lane::Write, Lane::Delete, Lane::ReadBatch, Lane::Count];
 
 /// The running operations of one connection or of all, indexed by [`Lane`].
 #[derive(Default)]

@@ -23,6 +23,8 @@ impl EventLoop {
         if self.admission.take_contention_flag() {
             self.evict_stalled_connections(now);
         }
+        self.shared.failed_login_log.report_omitted_lines();
+        self.shared.eviction_log.report_omitted_lines();
         self.step.submissions.shrink_to(0);
         self.buffer.clear();
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
@@ -79,7 +81,8 @@ impl EventLoop {
             Some(usize::MAX)
         } else {
             // The client may be connected after all, and its later commands then run.
-            (connection.has_abandoned_range_delete(timeout, self.observed_at, now))
+            let observed_at = self.run_queue.limit_observed_at(index, self.observed_at);
+            (connection.has_abandoned_range_delete(timeout, observed_at, now))
                 .then(|| connection.count_input_bytes())
         };
         self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
@@ -95,8 +98,15 @@ impl EventLoop {
         self.has_cancellation |= cancelled_length.is_some_and(|it| connection.cancel_commands(it));
     }
 
-    /// Closes stalled connections, largest first, until memory is no longer scarce.
+    /// Closes stalled connections, largest first, until memory is no longer scarce. A batch waits for the exemption
+    /// without taking memory, so a stalled holder is closed in any case.
     fn evict_stalled_connections(&mut self, now: Instant) {
+        const REASON: &str = "the client has stalled, and others wait for its memory";
+        if let Some(index) = self.admission.get_contended_holder()
+            && self.connections[index].get_stall_duration(now) >= MAX_STALL_DURATION
+        {
+            self.evict_connection(index, REASON);
+        }
         let mut stalled: Vec<_> = (self.connections.iter())
             .filter(|(_, connection)| connection.get_stall_duration(now) >= MAX_STALL_DURATION)
             .map(|(index, connection)| (connection.account.used_bytes, index))
@@ -105,7 +115,7 @@ impl EventLoop {
         while self.admission.is_memory_scarce()
             && let Some((_, index)) = stalled.pop()
         {
-            self.evict_connection(index, "the client has stalled, and others wait for its memory");
+            self.evict_connection(index, REASON);
         }
     }
 
@@ -124,16 +134,21 @@ impl EventLoop {
         }
         // A line for each would let strangers flood the log.
         let connection_count = initial_count - sizes.len();
-        tracing::warn!(
-            connection_count,
-            "closed unauthenticated connections, which had too much memory"
-        );
+        if self.shared.eviction_log.admit_line() {
+            tracing::warn!(
+                connection_count,
+                "closed unauthenticated connections, which had too much memory"
+            );
+        }
         self.counters.eviction_count += connection_count as u64;
     }
 
     fn evict_connection(&mut self, index: usize, reason: &'static str) {
-        let peer = self.connections[index].socket.get_peer_address();
-        tracing::warn!(%peer, reason, "closed a connection");
+        let connection = &self.connections[index];
+        if connection.pipeline.is_authenticated() || self.shared.eviction_log.admit_line() {
+            let peer = connection.socket.get_peer_address();
+            tracing::warn!(%peer, reason, "closed a connection");
+        }
         self.counters.eviction_count += 1;
         self.close_connection(index);
     }

@@ -26,7 +26,7 @@ impl Tag {
     #[inline]
     fn encode(self) -> u64 {
         let Self { index, serial_number, lane, sequence } = self;
-        (index as u64) << 34
+        (index as u64) << 35
             | (lane as u64) << 32
             | u64::from(serial_number) << 16
             | u64::from(sequence)
@@ -34,7 +34,7 @@ impl Tag {
 
     #[inline]
     pub(super) fn decode(tag: u64) -> Self {
-        let (index, lane) = ((tag >> 34) as usize, LANES[(tag >> 32 & 3) as usize]);
+        let (index, lane) = ((tag >> 35) as usize, LANES[(tag >> 32 & 7) as usize]);
         Self { index, serial_number: (tag >> 16) as u16, lane, sequence: tag as Sequence }
     }
 
@@ -58,7 +58,7 @@ impl EventLoop {
             if matches!(request, Request::DeleteRange(_)) {
                 self.range_deadlines.add_request(index, tag, connected_at);
             }
-            let started_at = if let Lane::Read | Lane::ReadBatch = lane {
+            let started_at = if let Lane::Read | Lane::ReadBatch | Lane::Count = lane {
                 started_at
             } else {
                 started_at.min(connected_at)
@@ -131,7 +131,8 @@ impl EventLoop {
         self.admission.set_used_bytes(&mut connection.account, used_bytes);
         if !self.step.submissions.is_empty() {
             // A failure leaves the older proof, and recurs in the turn.
-            _ = connection.liveness.update_proof(&connection.socket, self.observed_at, now);
+            let observed_at = self.run_queue.limit_observed_at(index, self.observed_at);
+            _ = connection.liveness.update_proof(&connection.socket, observed_at, now);
             self.run_queue.push_now(index);
             self.submit_operations(index);
         } else if lane == Lane::Read && connection.awaits_reads_of(received_at) {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use farleaf::Cause;
 
 use super::EventLoop;
+use super::run_queue::TurnClass;
 use crate::admission::{Grant, Lane};
 use crate::connection::{Connection, Progress};
 use crate::options::OUTCOME_TIMEOUT_DIVISOR;
@@ -14,8 +15,37 @@ use crate::pipeline::Turn;
 
 /// When a large read times out, so do those that have used this fraction of their timeout.
 const LARGE_READ_EXPIRY_DIVISOR: u32 = 5;
+/// No turn of one queue begins after those since the last poll of the worker have taken this long. The worker needs
+/// several polls for a write, and a poll to renew its lease (journal/bug-local-commands-stall-worker.md).
+const MAX_QUEUE_DURATION: Duration = Duration::from_millis(10);
+/// The preempted and the unauthenticated connections each get this fraction of the time of all other work.
+const LOW_PRIORITY_DIVISOR: u32 = 8;
 
 impl EventLoop {
+    /// Gives the ready connections one turn each, as far as the time of their class allows. The others keep their
+    /// positions for the next iteration.
+    pub(super) fn run_ready_connections(&mut self, now: Instant) {
+        self.run_class(TurnClass::Normal, MAX_QUEUE_DURATION, now);
+        let duration = self.turns_ended_at.elapsed() / LOW_PRIORITY_DIVISOR;
+        for class in [TurnClass::Preempted, TurnClass::Unauthenticated] {
+            self.run_class(class, duration.min(MAX_QUEUE_DURATION), now);
+        }
+        self.turns_ended_at = Instant::now();
+    }
+
+    /// Runs at least one turn of `class` if one is ready, and further ones for `max_duration`.
+    fn run_class(&mut self, class: TurnClass, max_duration: Duration, now: Instant) {
+        let ready_count = self.run_queue.get_ready_count(class);
+        let deadline = (ready_count > 1).then(|| Instant::now() + max_duration);
+        for _ in 0..ready_count {
+            let index = self.run_queue.pop_ready(class).expect("the count was read above");
+            self.run_connection(index, None, now);
+            if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                break;
+            }
+        }
+    }
+
     /// Runs one turn of a connection. If its wait for admission has just ended, that was in `dequeued_lane`.
     pub(super) fn run_connection(
         &mut self,
@@ -31,8 +61,16 @@ impl EventLoop {
         }
         let (started_at, account) = (connection.get_timeout_start(now), &mut connection.account);
         account.waiting_lane.take_if(|_| dequeued_lane.is_some());
-        let grant = self.admission.create_grant(account, count, started_at, dequeued_lane, now);
-        if connection.liveness.update_proof(&connection.socket, self.observed_at, now).is_err() {
+        let mut grant = self.admission.create_grant(account, count, started_at, dequeued_lane, now);
+        // A holder whose reply ends in this turn must queue again, or its pipeline could keep the exemption.
+        if grant.is_exempt
+            && connection.pipeline.is_idle()
+            && connection.socket.get_unsent_length() == 0
+        {
+            grant.max_batch_value_bytes = usize::MAX;
+        }
+        let observed_at = self.run_queue.take_observed_at(index, self.observed_at);
+        if connection.liveness.update_proof(&connection.socket, observed_at, now).is_err() {
             return self.close_connection(index);
         }
         self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
@@ -40,16 +78,37 @@ impl EventLoop {
             (self.counters.command_count, connection.account.large_read_start);
         let had_hangup = connection.socket.has_hangup();
         self.step.combining_bytes = 0;
-        let progress = connection.run_turn(&mut Turn {
+        let mut turn = Turn {
             shared: &self.shared,
-            observed_at: self.observed_at,
+            observed_at,
             grant,
             counters: &mut self.counters,
             step: &mut self.step,
             buffer: &mut self.buffer,
-        });
+            local_duration: Duration::ZERO,
+            is_preempted: false,
+            lacks_batch_room: false,
+        };
+        let mut progress = connection.run_turn(&mut turn);
+        let Turn { is_preempted, lacks_batch_room, .. } = turn;
+        if lacks_batch_room
+            && matches!(progress, Ok(Progress::Waiting))
+            && !connection.is_running()
+            && !connection.is_stalled()
+        {
+            progress = Ok(Progress::NotExempt);
+        }
         let is_authenticated = connection.pipeline.is_authenticated();
-        if self.counters.command_count > command_count {
+        let has_commands = self.counters.command_count > command_count;
+        // On a server without users, the first plaintext shows the end of the TLS handshake.
+        if self.run_queue.get_class(index) != TurnClass::Unauthenticated
+            || connection.pipeline.session.has_logged_in
+            || (is_authenticated && (has_commands || connection.socket.get_received_length() > 0))
+        {
+            let class = if is_preempted { TurnClass::Preempted } else { TurnClass::Normal };
+            self.run_queue.set_class(index, class);
+        }
+        if has_commands {
             let pending_count = connection.pipeline.get_pending_count();
             self.admission.record_commands(&mut connection.account, pending_count, now);
             // The pool limits the rate of writes, so a poll after one would gain nothing.
@@ -145,9 +204,16 @@ impl EventLoop {
     }
 
     pub(super) fn admit_waiters(&mut self, now: Instant) {
+        if !self.admission.has_waiters() {
+            return;
+        }
+        let deadline = Instant::now() + MAX_QUEUE_DURATION;
         while let Some((lane, index)) = self.admission.pop_waiter(now) {
             if self.connections.get(index).is_some_and(|it| it.account.waiting_lane == Some(lane)) {
                 self.run_connection(index, Some(lane), now);
+                if deadline <= Instant::now() {
+                    break;
+                }
             }
         }
         // Only the largest connection exceeds the budget, so the sum of the others cannot grow.

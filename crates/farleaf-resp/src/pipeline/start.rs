@@ -1,6 +1,6 @@
 //! Starts the commands in the input of a connection, as far as the grant of its turn allows.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use farleaf::{Error, Request};
 
@@ -13,6 +13,7 @@ use crate::parser::ProtocolError;
 use crate::range_requests::parse_range_command;
 use crate::reply_format::{ReplyPlan, Source};
 use crate::requests::{check_key, create_key_request, parse_single_key};
+use crate::reservation::{COUNT_BYTES, get_listing_count};
 use crate::scheduler::Step;
 use crate::shared::Shared;
 use crate::transaction::Transaction;
@@ -22,6 +23,10 @@ const RANGE_WEIGHT: usize = 32;
 /// Expired commands need no grant. With a whole window per turn, those of a few hundred connections would
 /// delay the worker and all other replies beyond the timeout.
 const MAX_EXPIRED_PER_TURN: usize = 128;
+/// A count starts only while its connection has reserved less than this, so one pipeline cannot fill [`Lane::Count`].
+const MAX_COUNT_PIPELINE_BYTES: usize = 8 * COUNT_BYTES;
+/// A turn ends once its commands without an operation have taken this long. No limit on operations paces those.
+const MAX_LOCAL_DURATION: Duration = Duration::from_micros(100);
 
 /// What a connection needs from its event loop for one turn.
 pub(crate) struct Turn<'a> {
@@ -33,6 +38,12 @@ pub(crate) struct Turn<'a> {
     pub(crate) step: &'a mut Step,
     /// A buffer that all connections of the thread share.
     pub(crate) buffer: &'a mut Vec<u8>,
+    /// The time that commands without an operation have taken in this turn.
+    pub(crate) local_duration: Duration,
+    /// Set if the turn has ended at a limit on such commands.
+    pub(crate) is_preempted: bool,
+    /// Set if the next command is a batch whose values may exceed the grant.
+    pub(crate) lacks_batch_room: bool,
 }
 
 /// Why [`Pipeline::start_commands`] returned.
@@ -54,7 +65,7 @@ pub(crate) struct Room {
     pub(crate) refused_lane: Option<Lane>,
     /// The last command may exceed this memory.
     pub(crate) free_bytes: usize,
-    /// Whether a page that does not fit is shortened, because waiting would free no memory.
+    /// Whether waiting would free no memory. A page that does not fit is then shortened, and a batch may exceed the room.
     pub(crate) shortens_page: bool,
     /// Whether the memory is for the oldest command only, which has the exemption.
     pub(crate) is_exempt: bool,
@@ -96,6 +107,10 @@ impl Pipeline {
                 Ok(None) => return StopReason::IncompleteInput,
                 Err(error) => return self.close_with_error(error, turn.buffer),
             };
+            if turn.local_duration >= MAX_LOCAL_DURATION {
+                turn.is_preempted = true;
+                break;
+            }
             if room.free_bytes == 0
                 || (room.is_exempt && !self.has_waiting_read())
                 || (!turn.grant.can_run_large_read && self.is_next_key_queued())
@@ -109,6 +124,7 @@ impl Pipeline {
                 Ok(true) => {}
                 Ok(false) => return StopReason::GrantUsed,
                 Err(refusal) => {
+                    let started_at = Instant::now();
                     // Such a client would take each later reply for that of another command.
                     self.is_closed |= matches!(
                         refusal,
@@ -117,6 +133,7 @@ impl Pipeline {
                     let refusal = self.session.record_refusal(refusal);
                     self.push_error(refusal, turn.buffer);
                     room.take_bytes(turn.buffer.len());
+                    turn.local_duration += started_at.elapsed();
                 }
             }
             if self.remaining_keys.is_none() {
@@ -129,6 +146,7 @@ impl Pipeline {
                     self.closes_after_transaction && !self.session.is_in_transaction();
             }
         }
+        turn.is_preempted |= self.scheduler.get_operation_count() == 0;
         StopReason::WindowFull
     }
 
@@ -201,11 +219,15 @@ impl Pipeline {
         let is_exec =
             command == Command::Local(LocalCommand::Exec) && self.session.is_in_transaction();
         let is_queued = self.session.queues_command(command);
+        let mut listing_plan = None;
         let (mut request, source) = match command {
             _ if is_queued => return self.queue_command(command, input, room, turn),
             Command::Local(command) if !is_exec => {
                 turn.buffer.clear();
-                self.session.run_command(command, arguments, turn.shared, turn.buffer)?;
+                let started_at = Instant::now();
+                let result = self.session.run_command(command, arguments, turn.shared, turn.buffer);
+                turn.local_duration += started_at.elapsed();
+                result?;
                 self.replies.push_literal(turn.buffer);
                 room.take_bytes(turn.buffer.len());
                 self.is_closed |= command == LocalCommand::Quit;
@@ -232,7 +254,16 @@ impl Pipeline {
                 return Ok(false);
             }
             Command::Range(command) => match parse_range_command(command, arguments)? {
-                (request, Some(plan)) => (request, self.replies.push_plan(plan)),
+                (Request::Count { .. }, _)
+                    if self.scheduler.get_reserved_bytes() >= MAX_COUNT_PIPELINE_BYTES
+                        && !self.has_expired_input() =>
+                {
+                    return Ok(false);
+                }
+                (request, plan @ Some(_)) => {
+                    listing_plan = plan;
+                    (request, Source::Planned)
+                }
                 (request, None) => {
                     if request.is_delete() {
                         self.session.log_range_delete(arguments);
@@ -250,9 +281,15 @@ impl Pipeline {
             Command::Batch(_) => {
                 let mut transaction = Transaction::default();
                 transaction.add_command(command, arguments)?;
+                if !self.check_batch_room(transaction.get_max_value_bytes(), room, turn) {
+                    return Ok(false);
+                }
                 self.start_batch(transaction, false)
             }
             Command::Local(_) => {
+                if !self.check_batch_room(self.session.get_max_value_bytes(), room, turn) {
+                    return Ok(false);
+                }
                 let transaction = self.session.take_transaction()?;
                 self.start_batch(*transaction, true)
             }
@@ -260,7 +297,8 @@ impl Pipeline {
         let mut reserved_bytes = self.estimate.get_reservation(&request);
         let read =
             if let Request::AtSnapshot(_, read) = &mut request { read } else { &mut request };
-        if let Request::Scan { limit, .. } = read
+        let is_listing = matches!(read, Request::ListKeys { .. });
+        if let Request::Scan { limit, .. } | Request::ListKeys { min_count: limit, .. } = read
             && reserved_bytes > room.free_bytes
             && !self.has_expired_input()
         {
@@ -268,8 +306,12 @@ impl Pipeline {
                 return Ok(false);
             }
             reserved_bytes = room.free_bytes;
-            *limit = self.estimate.get_page_limit(reserved_bytes).min(*limit);
+            *limit = (*limit).min(match is_listing {
+                true => get_listing_count(reserved_bytes),
+                false => self.estimate.get_page_limit(reserved_bytes),
+            });
         }
+        let source = listing_plan.map_or(source, |plan| self.replies.push_plan(plan));
         self.replies.push_source(source, self.session.protocol);
         self.push_request(reserved_bytes, request, room, turn);
         Ok(true)
@@ -298,6 +340,16 @@ impl Pipeline {
             turn.counters.expired_count += later_count as u64;
         }
         true
+    }
+
+    /// Returns whether a batch may start whose values can take `value_bytes`. Its results can be neither discarded nor
+    /// shortened, and stay for as long as its client takes to read them.
+    fn check_batch_room(&self, value_bytes: usize, room: &Room, turn: &mut Turn<'_>) -> bool {
+        let has_room = value_bytes <= room.free_bytes
+            || (room.shortens_page && value_bytes <= turn.grant.max_batch_value_bytes)
+            || self.has_expired_input();
+        turn.lacks_batch_room = !has_room;
+        has_room
     }
 
     fn start_batch(&mut self, transaction: Transaction, is_array: bool) -> (Request, Source) {
@@ -334,6 +386,7 @@ impl Pipeline {
             Command::Key(KeyCommand::GetDelete)
             | Command::Keys(KeysCommand::Delete)
             | Command::Range(RangeCommand::Delete) => Some(Lane::Delete),
+            Command::Range(RangeCommand::Count | RangeCommand::Size) => Some(Lane::Count),
             Command::Key(KeyCommand::Get | KeyCommand::Describe(_))
             | Command::Keys(_)
             | Command::Snapshot

@@ -117,6 +117,34 @@ fn command_info_refuses_more_names_than_its_limit() {
 }
 
 #[test]
+fn info_and_config_get_refuse_more_arguments_than_their_limit() {
+    Fixture::start().connect().check_script(&[
+        (&format!("INFO{}", " x".repeat(1024)), r#""""#),
+        (&format!("INFO{}", " x".repeat(1025)), "-ERR INFO takes at most 1024"),
+        (&format!("CONFIG GET{}", " x".repeat(1024)), "*[]"),
+        (&format!("CONFIG GET{}", " x".repeat(1025)), "-ERR CONFIG GET takes at most 1024"),
+    ]);
+}
+
+#[test]
+fn a_page_of_scan_gets_shorter_if_its_keys_exceed_the_memory_budget() {
+    let fixture = start_with_small_budget();
+    let client = farleaf::blocking::Client::connect(&fixture.cluster.get_options()).unwrap();
+    client.bulk_load((0..4000).map(|index| (format!("{index:0256}"), ""))).unwrap();
+    let mut connection = fixture.connect_redis("", "resp2").unwrap();
+    let (mut cursor, mut key_count) = (0, 0);
+    while cursor != 0 || key_count == 0 {
+        let keys: Vec<String>;
+        let mut command = redis::cmd("SCAN");
+        command.arg(cursor).arg(&["MATCH", "0*", "COUNT", "4096"]);
+        (cursor, keys) = command.query::<(u64, _)>(&mut connection).unwrap();
+        assert!(keys.len() * 256 < 640 << 10, "a page has {} keys", keys.len());
+        key_count += keys.len();
+    }
+    assert_eq!(key_count, 4000);
+}
+
+#[test]
 fn connections_beyond_the_limit_are_refused_until_one_closes() {
     let fixture = Fixture::start_with(|options| options.max_connections = 2);
     let [first, _second, third] = [0; 3].map(|_| fixture.connect());
