@@ -89,6 +89,25 @@ impl Queue {
 }
 
 #[test]
+fn a_scan_overtakes_rolling_deletes() {
+    let mut queue = Queue::start(1);
+    let completion = queue.scan_oldest(Duration::from_millis(2), 100, 4 * TIMEOUT);
+    assert!(matches!(completion.result, Ok(Response::Page { entries, .. }) if entries.len() == 1));
+    queue.cluster.finish();
+}
+
+#[test]
+fn a_scan_of_a_server_finds_the_oldest_entry_within_its_timeout() {
+    let mut event = RequiredEvent::new("scan_passed_merging_leaves");
+    for seed in 0..8 {
+        let mut queue = Queue::start_with(seed, seed % 4 == 3);
+        queue.cluster.engine_options.outcome_timeout = Some(TIMEOUT / 5);
+        let delay = [Duration::from_millis(2), STEP][seed as usize % 2];
+        event.observe_network(queue.check_oldest_entry(delay, TIMEOUT * 7 / 5));
+    }
+}
+
+#[test]
 fn a_scan_finds_the_oldest_entry_behind_rolling_deletes() {
     for seed in 0..24 {
         Queue::start(seed).check_oldest_entry(Duration::from_millis(2), 4 * TIMEOUT);

@@ -3,7 +3,7 @@
 use farleaf_fabric::Purpose;
 
 use super::locator::{Location, Locator};
-use super::operation::{LeafRead, ReadOperation, Role, Step};
+use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::plan::{MAX_PARALLEL_READS, ReadPlan, post_by_cache};
 use crate::format::header::{Header, LOW_BYTES};
 use crate::format::node::{Child, Route};
@@ -212,7 +212,10 @@ pub(super) fn correct_read(
             let (probe, fresh_route) =
                 (operation.job.get_probe(), operation.fresh_route.as_deref());
             locator.record_wrong_leaf(read.get_child().pointer, probe, fresh_route);
-            Step::ReadParent
+            match &mut operation.job {
+                Job::Scan(scan) => scan.choose_rerouting(),
+                Job::Lookup(_) => Step::ReadParent,
+            }
         }
         Miss::Unlocated if miss_count < MAX_PARTIAL_MISSES => {
             locator.fabric.count_event("read_relocated");

@@ -9,6 +9,7 @@
 //! | `advance` | The use of one read |
 //! | `lookup`, `scan`, `page` | The result of an operation, from the blocks that cover its probe |
 //! | `empty_run` | The timeout of a page that passes empty leaves |
+//! | `merging_leaves` | The reads of such a page while those are being merged |
 //! | `correction` | The next read after a miss |
 //! | `plan` | Which slots of which leaves to read |
 //! | `locator` | Which leaf probably holds a key. It owns the estimates below. |
@@ -27,6 +28,7 @@ mod located;
 mod locator;
 mod lookup;
 mod lookup_margin;
+mod merging_leaves;
 mod operation;
 mod overflow;
 mod page;

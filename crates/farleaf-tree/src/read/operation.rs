@@ -117,6 +117,8 @@ pub(super) enum Step {
     /// It reads the headers of the next leaves of a chain together. It has the read that has missed, and
     /// the link of that leaf.
     SkipLinks(Box<(LeafRead, LeftLink)>),
+    /// It reads the parent, and then many of its leaves at once, for as long as its page stays empty.
+    ReadLeaves,
     /// It asks the holder of the lock for the block. It has the low fence and the left link of the
     /// leaf that it read last, if the probe is left of that.
     AskHolder(Option<Box<(Bytes, Child)>>),

@@ -7,6 +7,7 @@ use super::plan::Demand;
 use crate::entries::{Entries, StoredValue};
 use crate::format::block::Block;
 use crate::format::block_chain::BlockChain;
+use crate::format::node::Node;
 use crate::format::overflow::decode_reference;
 use crate::format::view::View;
 use crate::key::{KeyBuffer, Probe, copy_bytes, join_key};
@@ -182,6 +183,28 @@ impl Page {
             self.move_cursor(chain.fence);
         }
         ((chain.slot, block), [chain.block_count, chain.entry_count])
+    }
+
+    /// Appends the entries of `leaf`, which covers the cursor, and moves the cursor past it.
+    pub(super) fn emit_leaf(&mut self, leaf: &Node) {
+        let (Span { low, high }, first_index) = (&self.span, self.entries.len());
+        let start = leaf.entries.partition_keys(|key| *key < **low);
+        let end = leaf.entries.count_below_fence(high).max(start);
+        let count = (end - start).min(self.count_missing());
+        self.is_exhausted =
+            count == end - start && leaf.covers(get_far_end(&self.span, self.is_reverse));
+        for offset in 0..count {
+            let index = if self.is_reverse { end - 1 - offset } else { start + offset };
+            self.entries.push_stored(
+                &[],
+                leaf.entries.get_key(index),
+                leaf.entries.get_stored(index),
+            );
+        }
+        self.count_overflow_bytes(first_index);
+        if !self.is_finished() {
+            self.move_cursor(if self.is_reverse { &leaf.low } else { &leaf.high });
+        }
     }
 
     #[cold]

@@ -34,6 +34,8 @@ pub(super) struct Scan {
     pub(super) page: Page,
     /// The page has needed more slots than its estimate.
     is_short: bool,
+    /// The page has met a leaf that is frozen or has been freed.
+    was_rerouted: bool,
     empty_run: Option<Box<EmptyRun>>,
 }
 
@@ -53,13 +55,21 @@ pub(super) enum Continuation {
 impl Scan {
     #[inline]
     pub(super) fn new(id: RequestId, page: Page, started_at: Timestamp) -> Self {
-        Self { id, started_at, page, is_short: false, empty_run: None }
+        Self { id, started_at, page, is_short: false, was_rerouted: false, empty_run: None }
     }
 
     /// Drops the entries of the page, of which there is at least one, to read them again.
     pub(super) fn rewind_page(&mut self, now: Timestamp) {
         self.page.rewind();
         self.started_at = now;
+    }
+
+    /// Returns the step after a leaf that is frozen or has been freed. A stale cache explains the first one.
+    pub(super) fn choose_rerouting(&mut self) -> Step {
+        match std::mem::replace(&mut self.was_rerouted, true) && self.page.entries.is_empty() {
+            true => Step::ReadLeaves,
+            false => Step::ReadParent,
+        }
     }
 
     /// Emits the `first` block, which covers the cursor, and those that continue it.

@@ -18,6 +18,7 @@ use super::envelope::EnvelopeReader;
 use super::holder::HolderReader;
 use super::locator::{Location, Locator};
 use super::lookup::{Lookup, StoredResult};
+use super::merging_leaves::pass_merging_leaves;
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::overflow::OverflowReader;
 use super::plan::{post_by_cache, post_by_location, restart_operation};
@@ -116,9 +117,11 @@ impl Scheduler {
                 return queue.operations.push_front(operation);
             }
             Step::Finish => return self.recycle_operation(operation),
-            Step::WaitWithParent | Step::ReadParent | Step::SkipLinks(_) | Step::AskHolder(_) => {
-                Purpose::Misdirected
-            }
+            Step::WaitWithParent
+            | Step::ReadParent
+            | Step::ReadLeaves
+            | Step::SkipLinks(_)
+            | Step::AskHolder(_) => Purpose::Misdirected,
             Step::ReadValue(..) | Step::ReadPageValues => operation.job.get_purpose(),
         };
         self.locator.spawner.spawn(purpose.instrument(self.clone().run_step(operation, step)));
@@ -130,6 +133,9 @@ impl Scheduler {
             Step::ReadParent => self.route_by_parent(&mut operation).await,
             // These futures are large and rare.
             Step::SkipLinks(miss) => Box::pin(self.skip_links(&mut operation, *miss)).await,
+            Step::ReadLeaves => {
+                Box::pin(pass_merging_leaves(&self.locator, &self.routes, &mut operation)).await
+            }
             Step::AskHolder(link) => {
                 Box::pin(self.holder_reader.ask_holder(&mut operation, link)).await
             }
