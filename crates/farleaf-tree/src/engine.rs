@@ -92,12 +92,19 @@ impl RunningSession {
         let accepts_writes = self.supervisor.accepts_writes()
             && !self.control.awaits_rejoins.get()
             && !self.layers.awaits_proxy.get();
+        // A drain waits for the running range deletes and loads, and so for their steps and for the settlement of the
+        // batches that block those.
+        let finishes_steps = self.layers.is_draining.get() && pending.has_range_steps();
         let can_start = |lane| {
             (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
-        self.layers.start_withheld_writes(|| can_start(Lane::Write));
+        let can_resume = |lane| can_start(lane) || (finishes_steps && lane == Lane::Write);
+        while finishes_steps && let Some(group) = waiting.pop_urgent_writes() {
+            self.layers.start_requests(&group);
+        }
+        self.layers.start_withheld_writes(|| can_resume(Lane::Write));
         self.layers.start_deferred_requests(
-            |lane, member| can_start(lane) && self.layers.has_room(lane, member),
+            |lane, member| can_resume(lane) && self.layers.has_room(lane, member),
             |group| self.layers.start_requests(group),
         );
         loop {

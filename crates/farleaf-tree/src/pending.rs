@@ -400,6 +400,16 @@ impl PendingTable {
         !self.state.borrow().steps.is_empty()
     }
 
+    /// Returns whether a range delete or a load waits for a step.
+    #[cold]
+    pub(crate) fn has_range_steps(&self) -> bool {
+        let state = self.state.borrow();
+        let parents = state.steps.iter().flat_map(|(_, step)| &step.parents);
+        parents
+            .filter_map(|&id| state.find(id))
+            .any(|it| matches!(it.request, Request::DeleteRange(_) | Request::Load(_)))
+    }
+
     #[inline]
     pub(crate) fn has_unstarted_steps(&self) -> bool {
         let state = self.state.borrow();

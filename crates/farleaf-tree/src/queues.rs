@@ -70,6 +70,13 @@ impl RequestQueues {
         Some((lane, queue.drain(..queue.len().min(max_count)).collect()))
     }
 
+    /// Removes a group of the writes of [`RequestQueues::push_urgent_write`], if there are any.
+    #[cold]
+    pub(crate) fn pop_urgent_writes(&mut self) -> Option<SmallVec<[RequestId; PREFETCH_GROUP]>> {
+        let count = self.urgent_writes.len().min(PREFETCH_GROUP);
+        (count > 0).then(|| self.urgent_writes.drain(..count).collect())
+    }
+
     /// Returns about the requests that the next group of `lane` has.
     #[inline]
     pub(crate) fn get_next_group(&self, lane: Lane) -> &[RequestId] {

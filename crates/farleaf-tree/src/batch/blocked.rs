@@ -203,6 +203,10 @@ impl BlockedWrites {
     fn get_abort_timeout(&self, key: &[u8]) -> Option<Duration> {
         let get_timeout = |waiter: &Waiter| match waiter.sender {
             Some(_) => ABORT_TIMEOUT.max(self.worker.options.timeout / 2),
+            // A drain waits for this step of a range delete or a load, and has stopped the steps of the batch.
+            None if self.is_draining.get() && self.worker.pending.is_step(waiter.id) => {
+                Duration::ZERO
+            }
             None => ABORT_TIMEOUT,
         };
         self.with_queue(key, |queue| queue.iter().map(get_timeout).min())

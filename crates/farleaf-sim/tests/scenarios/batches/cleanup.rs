@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
+use farleaf_memory::PlannedStop;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent};
-use farleaf_tree::{Request, Write, WriteBatch};
+use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId};
+use farleaf_tree::{Entries, Request, Write, WriteBatch};
 use fastrand::Rng;
 
 use super::{Stage, run_batch};
-use crate::support::{create_key, create_options, get_value, load_entries};
+use crate::support::{create_key, create_options, create_range, get_value, load_entries};
 
 const RESTORE_STALE_VALUE: SeededBug = SeededBug("restore-stale-value");
 const REMOVAL_DELAYS_MS: Range<u64> = 1300..7000;
@@ -230,4 +231,45 @@ fn batches_that_are_cancelled_at_any_step_of_their_group_break_no_promise() {
         unknown_count += cluster.get_counts().unknown;
     }
     assert!(unknown_count > 0);
+}
+
+/// The batch stops before its commit, or after it. Its owner is the worker of the request, or another one.
+#[test]
+fn a_range_delete_or_a_load_that_has_met_a_batch_finishes_before_a_planned_stop() {
+    for case in 0..8 {
+        let mut cluster = create_cluster(case, None, Duration::from_secs(5));
+        let workers = cluster.connect_workers(2);
+        let (worker, owner) = (workers[0], workers[case as usize % 2]);
+        load_entries(&mut cluster, worker, 0..400);
+        delay_steps(&cluster, owner, [&[0, 0, 3000][..], &[0, 0, 0, 3000]][case as usize / 2 % 2]);
+        let batch = cluster.submit(owner, Request::Batch(create_batch([5, 390], b"batch")));
+        let deadline = cluster.network.get_time() + Duration::from_millis(200);
+        cluster.wait_until(|it| !it.is_pending(batch) || it.network.get_time() > deadline);
+        let mut entries = Entries::default();
+        (10..400).for_each(|index| entries.push(&create_key(index), b"loaded"));
+        let request = match case < 4 {
+            true => Request::DeleteRange(create_range(10..400)),
+            false => Request::Load(entries),
+        };
+        let (tag, started_at) = (cluster.submit(worker, request), cluster.network.get_time());
+        cluster.run_verbs(worker, 1);
+        let memory = cluster.network.get_memory(ServerId(0)).unwrap().clone();
+        let mut stop = PlannedStop::new(started_at);
+        while !stop.poll_completion(&memory, cluster.network.get_time()) {
+            cluster.run_for(Duration::from_millis(1));
+        }
+        let image = cluster.network.stop_server(ServerId(0));
+        assert!(!cluster.is_pending(tag), "case {case}: the stop has not waited for the request");
+        assert_eq!(cluster.wait_for_completion(tag).result.err(), None, "case {case}");
+        let met_counts = [
+            cluster.network.get_event_count("range_delete_met_batch"),
+            cluster.network.get_event_count("load_met_batch"),
+        ];
+        assert!(met_counts[case as usize / 4] > 0, "case {case}");
+        cluster.network.resume_server(ServerId(0), image.as_ref());
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
+        cluster.wait_for_recovery();
+        cluster.finish();
+    }
 }
