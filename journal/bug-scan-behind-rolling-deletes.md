@@ -23,5 +23,15 @@ longer only after an eighth of the timeout.
 
 **What remains.** If the key has an envelope of a batch, or the overflow nodes of its value were reused during the search, there is no value to return. The page then has half a timeout to find another entry, as before.
 
-**Open.** Through `serve`, on a busy machine with 1,000-byte values and 17,000 deletes per second, 13 of 16 `RANGE - + LIMIT 1` still failed after 1.5 s, against 14 of 15 before. With values of up to 400 bytes all succeeded.
-The page must still walk to the entry that its search has found, and a server restarts its timeout only briefly. That is the likely cause, and is not confirmed.
+**Still too slow for a server.** Through `serve`, on a busy machine with 1,000-byte values and 17,000 deletes per second, 13 of 16 `RANGE - + LIMIT 1` still failed after 1.5 s. The page must walk to the entry that its search has found,
+and a server restarts its timeout only briefly.
+
+**Fourth fix.** The walk itself was slow. A frozen leaf counts only if the left link of its sibling names it, so the page followed a run of up to 64 marked leaves at one per round trip, and they were freed before it arrived. But a frozen leaf never
+changes, so it can be read at the same time as that link. An empty page that meets a second frozen or freed leaf now reads the parent, and then 16 of its children at once, twice as many in each further round (`read/merging_leaves.rs`).
+
+With the timeouts of a server and 20,000 deletes per second, none of 96 simulated scans fails. An ascending one takes 18 to 62 round trips at any delay up to 5 ms, and a descending one up to 143. On real processes with about 15,000 deletes per
+second, the median of 16 commands fell from about 160 ms to 4 ms. That is one run of the new code and two of the old, in different build profiles, and none of the old commands timed out on that less busy machine.
+
+**Cost.** Such a page reads whole leaves. Other pages run no further code.
+
+**Tests.** `a_scan_of_a_server_finds_the_oldest_entry_within_its_timeout`. `a_scan_overtakes_rolling_deletes` is back in its first form.
