@@ -35,7 +35,7 @@ Without their bounds, the tests see 50 unanswered inserts instead of at most 32,
 | Scratch slots | 4,096 | When the lease ends, or after its recovery if it was retained | The last eighth is never retained, so [a joining worker can release one](bug-scratch-slots-exhausted.md). Beyond 3,072 live leases, joining fails until one ends. | `scratch_slots.rs` |
 | Connections | 16,384 | When they close, or after 10 s without a handshake | A new one is closed. | `connections_and_handshake_time_are_bounded` |
 | Waiting frames and unsent replies | 256 KiB each per connection, plus a frame of up to 2 MiB. The sum has no smaller bound. | When they are executed or sent, or with the connection | Only that connection waits, and its lease expires. | `a_client_that_never_reads_is_throttled_and_stalls_no_other` |
-| Ids of retired leases | 1,048,576 | The oldest is forgotten. | Nothing waits. | `the_largest_image_is_within_its_bound` exceeds it. |
+| Ids of retired leases | 1,048,576 | The oldest is forgotten. | Nothing waits. | `the_largest_image_is_within_its_bound` exceeds it, and restarts the server. |
 | Earlier starts in an image | 4,096 | The oldest is forgotten. | The server counts as an old image, if no worker has joined during any of them. | None at that size |
 | Log messages | 1 MiB | When they are written | Further ones are dropped. | `output_queue.rs` |
 | HTTP connections | 64 | When they close | [The oldest is closed](bug-idle-connections-block-readiness.md). | See there |

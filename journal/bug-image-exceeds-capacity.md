@@ -20,5 +20,6 @@ Omitting the lock lists from a large image was rejected. A recoverer would have 
 **Cost.** A data directory needs 270 MiB and 0.01% more than `--capacity`: 256 MiB of lock lists, 10 MiB of revoked ids, and the metadata. A start refuses a smaller
 volume, although its images would usually fit. A server that has an image still starts on any volume.
 
-**Tests.** `the_largest_image_is_within_its_bound` and `a_start_requires_room_for_the_lock_lists_besides_the_capacity`.
-`the_image_of_a_server_whose_leases_have_filled_their_mailboxes_fits_its_capacity` and `the_image_of_a_small_full_server_with_hundreds_of_leases_fits_its_capacity` cover the usual size.
+**Since the redo log,** an image is allocated at the first start, with 24 MiB for two copies of the lock lists, the retired ids and the metadata. It grows if they need more. A retired id takes 24 bytes in each copy, so all 1,048,576 take 48 MiB.
+
+**Test.** `the_largest_image_is_within_its_bound`

@@ -8,8 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use farleaf_fabric::control::{Answer, Call, Refusal};
+use farleaf_fabric::wire::METADATA_REGION_BYTES;
 use farleaf_fabric::{Address, Epoch, LeaseId, Region, StartId};
-use farleaf_memory::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME, Server, ServerOptions};
+use farleaf_memory::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME, MemoryOptions, Server, ServerOptions};
 use farleaf_socket::BoundSocket;
 use fastrand::Rng;
 use tempfile::TempDir;
@@ -214,6 +215,75 @@ fn the_first_start_allocates_the_image_for_its_owner_only() {
     let metadata = fs::metadata(&directory.image_path).unwrap();
     assert!(metadata.len() > CAPACITY_BYTES && metadata.blocks() * 512 >= metadata.len());
     assert_eq!(metadata.mode() & 0o777, 0o600);
+}
+
+/// Every region, the lock lists of all slots and the list of retired ids are full. Checkpoints then replace the log.
+#[test]
+fn the_largest_image_is_within_its_bound() {
+    const MAX_RETIRED_IDS: u64 = 1 << 20;
+    const LOG_BYTES: u64 = 64 << 20;
+    const LOCK_LIST_BYTES: u64 = 64 << 10;
+    let (capacity_bytes, slot_count, slot_bytes) = (16 << 20, 200, 128 << 10);
+    let mut directory = Directory::new();
+    directory.options.memory = MemoryOptions {
+        capacity_bytes,
+        scratch_slot_count: slot_count as u32,
+        scratch_slot_bytes: slot_bytes as u32,
+        lease_timeout: Duration::from_secs(600),
+        ..MemoryOptions::default()
+    };
+    let server = directory.start_server();
+    let (memory, log) = (server.get_memory(), server.get_memory().get_log().unwrap());
+    let (mut client, incarnation) = (connect(memory), memory.get_info().incarnation);
+    client.run_call(Call::RaiseEpoch { incarnation, epoch: Epoch(3) });
+    let get_retired_id = |index| i64::MAX as u64 - index;
+    for index in 0..MAX_RETIRED_IDS + 10 {
+        client.run_call(Call::Revoke { lease: LeaseId(get_retired_id(index)) });
+    }
+    (1..slot_count).for_each(|id| _ = connect(memory).with_lease(id));
+    // Only a connection of the event loop waits for space in the log.
+    let mut client = TcpClient::connect(&server).with_lease(slot_count);
+    let lock_lists = (0..slot_count).map(|it| (Region::Scratch, it * slot_bytes, LOCK_LIST_BYTES));
+    let extents = [(Region::Metadata, 0, METADATA_REGION_BYTES), (Region::Data, 0, capacity_bytes)];
+    let scratch = (Region::Scratch, 0, slot_count * slot_bytes);
+    for byte in 253..=u8::MAX {
+        for &(region, start, length) in extents.iter().chain([&scratch]) {
+            for offset in (start..start + length).step_by(64 << 10) {
+                client.write_bytes(Address { region, offset }, &[byte; 64 << 10]);
+            }
+        }
+    }
+    server.check_storage().unwrap();
+    wait_until(|| log.get_durable_position() == log.get_end_position());
+    assert!(log.get_end_position() > LOG_BYTES * 3 / 2);
+    server.stop().unwrap();
+
+    // The image has two copies of the state outside the data region. A retired id takes 24 bytes of it.
+    let state_bytes =
+        slot_count * (LOCK_LIST_BYTES + 1024) + METADATA_REGION_BYTES + 24 * MAX_RETIRED_IDS;
+    let max_bytes = LOG_BYTES + capacity_bytes + capacity_bytes / 16 + 2 * state_bytes;
+    let byte_count = fs::metadata(&directory.image_path).unwrap().len();
+    assert!(
+        (max_bytes / 100 * 99..=max_bytes).contains(&byte_count),
+        "{byte_count} of {max_bytes}"
+    );
+    let server = directory.start_server();
+    for (region, offset, length) in lock_lists.chain(extents) {
+        let words = server.get_memory().get_words(Address { region, offset }, length as usize);
+        assert!(
+            words.unwrap().iter().all(|it| it.load(Relaxed) == u64::MAX),
+            "{region:?} {offset}"
+        );
+    }
+    let mut client = connect(server.get_memory());
+    assert_eq!(client.list_leases().leases.len() as u64, slot_count);
+    // The release frees a slot, and replaces the oldest retired id.
+    client.run_call(Call::Release { lease: LeaseId(1) });
+    for index in [11, MAX_RETIRED_IDS + 9] {
+        let answer = client.open_lease(get_retired_id(index));
+        assert_eq!(answer, Answer::Refused(Refusal::LeaseUnavailable), "index is {index}");
+    }
+    assert!(client.with_lease(get_retired_id(10)).has_live_lease());
 }
 
 #[test]

@@ -4,6 +4,7 @@ use farleaf_fabric::Region;
 use fastrand::Rng;
 
 use super::disk::{Contents, Disk};
+use super::power_loss::IMAGE_2;
 use super::server::{Change, LOG_BYTES, Server, Snapshot};
 use crate::redo::PAGE_BYTES;
 use crate::storage::root::{LOG_FILE_OFFSET, Root};
@@ -124,5 +125,55 @@ fn a_truncated_image_is_damaged_even_if_it_lacks_only_free_slots() {
     let slot_offset = fixture.root.layout.locate_slot(fixture.root.slot_count - 1) as usize;
     for length in [0, 8, PAGE_BYTES, 1 << 20, slot_offset] {
         assert_eq!(fixture.start_with(|contents| contents.truncate(length)), Outcome::Empty);
+    }
+}
+
+/// The seeds take turns to truncate the image, and to change the newest root, a block of the log or a page slot.
+#[test]
+fn a_truncated_or_corrupted_image_gives_an_empty_server() {
+    let fixture = Fixture::create(100);
+    let Root { layout, slot_count, generation, .. } = fixture.root;
+    let (page_bytes, mut empty_count) = (PAGE_BYTES as u64, 0);
+    for seed in 0..600 {
+        let mut random = Rng::with_seed(seed);
+        let page_offset = match seed % 4 {
+            0 => {
+                let length = random.u64(..=layout.locate_slot(slot_count)) as usize;
+                assert_eq!(fixture.start_with(|it| it.truncate(length)), Outcome::Empty, "{seed}");
+                continue;
+            }
+            1 => generation % 2 * page_bytes,
+            2 => fixture.locate_log_page(random.u64(2..=100)),
+            _ => layout.locate_slot(random.usize(..300)),
+        };
+        // A block of the fixture has only a header and one record.
+        let offset = page_offset + random.u64(..if seed % 4 == 2 { 32 } else { page_bytes });
+        match fixture.start_with(|contents| contents.flip_bit(offset)) {
+            Outcome::Empty => empty_count += u32::from(seed % 4 == 3),
+            // A free slot has no checksum.
+            outcome => assert_eq!((outcome, seed % 4), (Outcome::Intact, 3), "seed {seed}"),
+        }
+    }
+    assert!(empty_count >= 40, "a third of the slots are used, and empty_count is {empty_count}");
+}
+
+#[test]
+fn a_truncated_or_corrupted_image_of_version_2_gives_an_empty_server() {
+    let expected = Server::start(&Disk::new(None), &mut Rng::with_seed(0)).unwrap().workload;
+    for seed in 0..600 {
+        let (mut image, mut random) = (IMAGE_2.to_vec(), Rng::with_seed(seed));
+        // The manifest and the trailer are at the end.
+        let range_length = if random.bool() { 200 } else { image.len() };
+        let index = image.len() - random.usize(1..=range_length);
+        match random.bool() {
+            true => image.truncate(index),
+            false => image[index] ^= 1 << random.u8(..8),
+        }
+        let disk = Disk::new(None);
+        disk.edit_file(IMAGE_FILE_NAME, |contents| contents.write(0, &image));
+        let actual = Server::start(&disk, &mut random).unwrap().workload;
+        assert!(disk.has_file(DAMAGED_FILE_NAME).unwrap(), "seed {seed}");
+        assert!(actual.confirmed == expected.confirmed, "seed {seed}");
+        assert_eq!(actual.memory.get_previous_start(), None, "seed {seed}");
     }
 }

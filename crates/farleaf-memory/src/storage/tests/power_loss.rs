@@ -7,7 +7,7 @@ use super::server::{Server, Snapshot, run_sequentially};
 use crate::storage::startup::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME};
 use crate::storage::volume::Volume;
 
-const IMAGE_2: &[u8] = include_bytes!("../../../tests/memory/image-2");
+pub(super) const IMAGE_2: &[u8] = include_bytes!("../../../tests/memory/image-2");
 const CRASH_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
