@@ -14,4 +14,4 @@
 
 No write is withheld in these runs, and no sender has a backlog.
 
-**Tests.** `an_insert_of_200_senders_takes_at_most_600_bytes_and_10_round_trips` has the old limits, and is expected to fail. `the_senders_of_a_hot_leaf_do_not_read_all_doorbells` allows 660 bytes, 13 and 24.
+**Tests.** `an_insert_of_200_senders_takes_at_most_600_bytes_and_10_round_trips` has the old limits on 12 seeds, and is expected to fail. `the_senders_of_a_hot_leaf_do_not_read_all_doorbells` has them on one seed, which passes. Of the 12 seeds, only one now misses them, with 666 bytes, 11 and 24.

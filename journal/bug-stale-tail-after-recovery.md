@@ -17,3 +17,4 @@ session, and served its range from it. The forecast in a surviving tail could ha
 test did not catch that bug: restarted servers are empty, so the lost shards went to unused extents.
 `no_remembered_tail_or_forecast_leads_to_a_removed_leaf` appends to 32 runs and reads their recent keys across a recovery. With that seeded bug it lost acknowledged writes. Workers have since stopped keeping
 pointers to their tails, and 240 seeds no longer catch it there. The cache is the remaining source of such pointers, so the test now uses a bug that keeps both the images and the cache.
+It also requires that either rule suffices alone. `random_losses_catch_each_seeded_bug` catches a worker that keeps only its cache.

@@ -477,6 +477,7 @@ impl Engine {
     fn start_session(&mut self, lease: Rc<Lease>) -> RunningSession {
         let previous_lease = self.previous_lease.replace(lease.id);
         if self.previous_epoch.is_some_and(|epoch| epoch < lease.configuration.salvage_epoch)
+            && !lease.fabric.has_bug(SeededBug("keep-cache-after-recovery"))
             && !lease.fabric.has_bug(SeededBug("keep-cache-and-reset-images"))
         {
             // A rebuilt tree can have fewer levels.

@@ -122,9 +122,14 @@ async fn list_locked_nodes(lease: &Lease, shard: usize) -> Result<Vec<NodeId>, J
         list_shard_locks(lease, shard, lease.configuration.shards[shard].primary).await?;
     let mut nodes: Vec<_> = lock_words.into_iter().map(|(node, _)| node).collect();
     // A group that is not on its new backup has taken no commit since that transfer began. Its primary stays as it is.
-    let transfers = lease.configuration.transfers.iter();
-    for transfer in transfers.filter(|it| it.shard == shard && it.fills_replica()) {
-        if !nodes.is_empty() && !lease.fabric.has_bug(SeededBug("roll-forward-ignores-transfers")) {
+    for transfer in lease.configuration.transfers.iter().filter(|it| it.shard == shard) {
+        if transfer.is_mirror() && lease.fabric.has_bug(SeededBug("roll-forward-skips-mirrors")) {
+            nodes.clear();
+        }
+        if transfer.fills_replica()
+            && !nodes.is_empty()
+            && !lease.fabric.has_bug(SeededBug("roll-forward-ignores-transfers"))
+        {
             let tables = list_incomplete_groups(lease, transfer).await?;
             nodes.retain(|node| !tables.contains(&node.get_table()));
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::{Address, Purpose, SeededBug};
-use farleaf_membership::{add_server, observe};
+use farleaf_membership::{add_server, force_drain_server, observe};
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{
@@ -293,6 +293,43 @@ fn a_commit_that_is_rolled_forward_reaches_the_mirror_of_its_shard() {
     }
     assert!(cluster.network.get_event_count("commit_rolled_forward") > 0);
     cluster.finish();
+}
+
+/// The replica of the first shard at `replica_index` has a mirror when the primary loses an acknowledged write.
+/// Returns the value after the move, once the other replica is lost, so that it comes from the former mirror.
+fn read_former_mirror(replica_index: usize, seeded_bug: Option<SeededBug>) -> Vec<u8> {
+    let mut cluster = create_cluster(4, seeded_bug);
+    let (replicas, _) = locate_first_shard(&mut cluster, ROOT);
+    let writer = cluster.connect_worker();
+    cluster.execute(writer, create_put(b"key", b"old")).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let address = replicas[replica_index].get_address();
+    let drain = async move |fabric| force_drain_server(&fabric, &addresses, &address).await;
+    let (command, _) = cluster.network.spawn_task(drain);
+    cluster.wait_until(|it| it.network.get_event_count("shard_mirrored") > 0);
+    cluster.kill_host(command, Crash::Process);
+    cluster.run_for(Duration::from_millis(150));
+    let snapshot = copy_disk_before_acknowledgement(&mut cluster, writer, replicas[0], b"new");
+    assert_eq!(cluster.network.get_event_count("shard_moved"), 0);
+    cluster.kill_host(writer, Crash::Immediate);
+    cluster.network.resume_server(replicas[0], snapshot.as_ref());
+    let reader = cluster.connect_worker();
+    cluster.wait_until(|it| it.network.get_event_count("shard_moved") > 0);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.network.get_event_count("old_image_detected"), 0);
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 3);
+    cluster.network.kill_server(replicas[1 - replica_index]);
+    get_value(&mut cluster, reader, b"key").unwrap().to_vec()
+}
+
+#[test]
+fn a_write_that_the_primary_loses_during_a_move_reaches_the_new_replica() {
+    for replica_index in 0..2 {
+        assert_eq!(read_former_mirror(replica_index, None), b"new");
+        let bug = SeededBug("roll-forward-skips-mirrors");
+        assert_eq!(read_former_mirror(replica_index, Some(bug)), b"old");
+    }
 }
 
 /// The primary resumes from its disk before the last step of a commit, and the backup is lost. The worker has crashed

@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_membership::replace_server;
+use farleaf_membership::{add_server, replace_server};
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
 
@@ -82,18 +82,23 @@ fn a_mirror_gets_the_writes_from_before_during_and_after_its_copy() {
 }
 
 /// The writer dies while its requests to one server are stalled, so some of its commits are on one secondary only.
-fn interrupt_mirrored_commits(seed: u64, seeded_bug: Option<SeededBug>) {
+/// The cut begins `write_ms` after `shard_count` shards are mirrored, and lasts `cut_ms`.
+fn interrupt_mirrored_commits(
+    seed: u64,
+    [shard_count, write_ms, cut_ms]: [u64; 3],
+    seeded_bug: Option<SeededBug>,
+) {
     let mut replacement = Replacement::start(seed, seeded_bug);
-    replacement.write_until(8, |it| it.network.get_event_count("shard_mirrored") >= 8);
+    replacement.write_until(8, |it| it.network.get_event_count("shard_mirrored") >= shard_count);
     // Commits in every step are pending at the cut.
-    let resume_at = replacement.cluster.network.get_time() + Duration::from_millis(5);
+    let resume_at = replacement.cluster.network.get_time() + Duration::from_millis(write_ms);
     replacement.write_until(200, |it| it.network.get_time() >= resume_at);
     let Replacement { cluster, writer, command, .. } = &mut replacement;
     // The next change waits for the command, so the mirrors outlast the recovery of the writer.
     cluster.network.set_host_paused(*command, true);
     let (server, direction) = (Some(ServerId(seed as usize % 4)), Some(Direction::Requests));
     cluster.network.add_cut(Cut { host: Some(*writer), server, direction });
-    cluster.run_for(Duration::from_millis(60));
+    cluster.run_for(Duration::from_millis(cut_ms));
     cluster.kill_host(*writer, Crash::Immediate);
     cluster.network.heal_cut(Cut { host: Some(*writer), server, direction });
     cluster.run_for(Duration::from_millis(300));
@@ -103,9 +108,14 @@ fn interrupt_mirrored_commits(seed: u64, seeded_bug: Option<SeededBug>) {
 
 #[test]
 fn a_commit_that_has_reached_only_some_replicas_is_rolled_back_on_all() {
-    (0..8).for_each(|seed| interrupt_mirrored_commits(seed, None));
+    // The first mirrors have few leaves, so the seeded bug needs the later cuts.
+    let early_runs = (0..12).map(|seed| (seed, [2 + seed / 4, 10, 150]));
+    let mut runs = (0..8).map(|seed| (seed, [8, 5, 60])).chain(early_runs);
+    runs.clone().for_each(|(seed, timing)| interrupt_mirrored_commits(seed, timing, None));
     let bug = Some(SeededBug("free-mirrored-lock"));
-    assert!((0..8).any(|seed| catch_unwind(|| interrupt_mirrored_commits(seed, bug)).is_err()));
+    assert!(runs.any(|(seed, timing)| {
+        catch_unwind(|| interrupt_mirrored_commits(seed, timing, bug)).is_err()
+    }));
 }
 
 #[test]
@@ -117,9 +127,29 @@ fn a_writer_finishes_the_copy_of_a_killed_copier() {
         replacement.cluster.kill_host(replacement.command, crash);
         replacement.write_until(16, |it| it.network.get_event_count("shard_moved") > 0);
         let counts = replacement.finish().get_counts();
+        assert_eq!((counts.unknown, counts.not_applied), (0, 0), "seed {seed}");
+    }
+}
+
+/// The machine of the first command crashes while the change of a second one drains the writer
+/// (journal/bug-copy-lock-outlasts-drain.md).
+#[test]
+#[should_panic(expected = "known issue: a copy lock outlasts the drain")]
+fn a_planned_change_after_the_crash_of_a_copier_interrupts_no_write() {
+    for seed in 0..24 {
+        let mut replacement = Replacement::start(seed, None);
+        replacement.write_until(16, |it| it.network.get_event_count("shard_mirrored") > 0);
+        let Replacement { cluster, command, .. } = &mut replacement;
+        let (addresses, command) = (cluster.engine_options.memory_servers.clone(), *command);
+        let address = cluster.network.add_server().get_address();
+        let add = async move |fabric| add_server(&fabric, &addresses, &address).await;
+        cluster.network.spawn_task(add);
+        let crash_at = cluster.network.get_time() + Duration::from_millis(4 * seed);
+        replacement.write_until(16, |it| it.network.get_time() >= crash_at);
+        replacement.cluster.kill_host(command, Crash::Machine);
+        replacement.write_until(16, |it| it.network.get_event_count("shard_moved") > 0);
+        let counts = replacement.finish().get_counts();
         assert_eq!(counts.not_applied, 0, "seed {seed}");
-        // The copy locks of a crashed machine last as long as the drain timeout of a change that it has proposed.
-        let max_unknown_count = if matches!(crash, Crash::Machine) { 16 } else { 0 };
-        assert!(counts.unknown <= max_unknown_count, "seed {seed}: {counts:?}");
+        assert!(counts.unknown == 0, "known issue: a copy lock outlasts the drain: seed {seed}");
     }
 }

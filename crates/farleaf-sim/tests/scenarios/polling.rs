@@ -46,10 +46,10 @@ fn measure_inserts(seed: u64) -> (u64, u32, u32) {
 #[test]
 fn the_senders_of_a_hot_leaf_do_not_read_all_doorbells() {
     let (wire_bytes, median, p99) = measure_inserts(1);
-    assert!(wire_bytes <= 660 && median <= 13 && p99 <= 24, "{wire_bytes} bytes, {median}, {p99}");
+    assert!(wire_bytes <= 600 && median <= 10 && p99 <= 18, "{wire_bytes} bytes, {median}, {p99}");
 }
 
-/// About half of the seeds miss these limits (journal/bug-closed-loop-insert-latency.md).
+/// Some seeds miss these limits (journal/bug-closed-loop-insert-latency.md).
 #[test]
 #[should_panic(expected = "known issue: inserts of a closed loop take longer")]
 fn an_insert_of_200_senders_takes_at_most_600_bytes_and_10_round_trips() {

@@ -398,6 +398,7 @@ fn random_losses_catch_each_seeded_bug() {
         SeededBug("record-loss-after-rebuild"),
         SeededBug("salvage-claimed-leaves"),
         SeededBug("salvage-frozen-leaves"),
+        SeededBug("keep-cache-after-recovery"),
     ] {
         let is_caught = |seed| catch_unwind(|| run_random_loss(seed, Some(bug))).is_err();
         assert!((0..1000).any(is_caught), "no seed catches {bug:?}");

@@ -17,7 +17,7 @@ fn split_by_zone<T: Copy>(items: &[T]) -> ByZone<T> {
 }
 
 /// Injects a fault that affects the first `victim_zone_count` zones, checks what it costs the workers of the
-/// others, and verifies every entry. `inject_fault` returns its cuts.
+/// others, and heals it. `inject_fault` returns its cuts.
 fn check_zone_fault(
     victim_zone_count: usize,
     inject_fault: impl FnOnce(&mut Fleet, &ByZone<ServerId>, &ByZone<HostId>) -> Vec<Cut>,
@@ -39,10 +39,6 @@ fn check_zone_fault(
     assert!(fleet.count_sessions(2) >= hosts.len() * 2 / 3);
     fleet.cluster.run_for(FAULT_TIME);
 
-    // All generators must finish. The evicted zone stays out, since its return takes most of the time of a test.
-    for address in fleet.cluster.get_status().unwrap().evicted_servers {
-        fleet.cluster.network.kill_server(ServerId::from_address(&address).unwrap());
-    }
     cuts.iter().for_each(|&cut| fleet.cluster.network.heal_cut(cut));
     hosts.iter().for_each(|&host| fleet.cluster.network.set_host_paused(host, false));
     let summary = fleet.finish_step();
@@ -51,6 +47,13 @@ fn check_zone_fault(
     assert!(max_latency < 3 * SECOND && get_p99(&summary) <= MAX_P99, "{summary:?}");
     victims.iter().for_each(|&index| fleet.runner.get_fleet().set_timed(index, true));
     assert_eq!(fleet.cluster.get_status().unwrap().degraded_shards, 0);
+    for &server in &servers[0] {
+        match fleet.cluster.network.get_memory(server) {
+            Some(_) => fleet.cluster.network.set_server_paused(server, false),
+            None => fleet.cluster.network.restart_server(server),
+        }
+    }
+    assert!(fleet.cluster.wait_for_recovery().has_reserve);
     fleet.finish();
 }
 

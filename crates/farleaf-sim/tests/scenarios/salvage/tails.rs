@@ -62,4 +62,8 @@ fn no_remembered_tail_or_forecast_leads_to_a_removed_leaf() {
     let is_caught = |&seed: &u64| catch_unwind(|| append_across_recovery(seed, Some(bug))).is_err();
     let seed = (0..60).find(is_caught).expect("no seed catches keep-cache-and-reset-images");
     (seed..seed + 9).for_each(|seed| append_across_recovery(seed, None));
+    // Either rule suffices without the other, so no pointer survives outside the cache.
+    for bug in [SeededBug("keep-reset-images"), SeededBug("keep-cache-after-recovery")] {
+        append_across_recovery(seed, Some(bug));
+    }
 }
