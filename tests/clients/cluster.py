@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -74,6 +75,25 @@ class Cluster:
         finally:
             for server in servers:
                 server.resume()
+
+
+def find_resp_server() -> psutil.Process:
+    """Return the process of the only running `start_resp_server`."""
+    [server] = [child for child in psutil.Process().children() if "serve" in child.cmdline()]
+    return server
+
+
+@contextmanager
+def pause_processes(*processes: psutil.Process) -> Iterator[None]:
+    for process in processes:
+        process.suspend()
+    try:
+        while any(process.status() != psutil.STATUS_STOPPED for process in processes):
+            time.sleep(0.01)
+        yield
+    finally:
+        for process in processes:
+            process.resume()
 
 
 @contextmanager

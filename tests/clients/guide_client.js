@@ -1,5 +1,5 @@
 // Runs each line of its input as a command, with the library in its argument and the settings of
-// docs/guide/redis.md, and prints one line for each.
+// docs/guide/redis.md, and prints one line for each. Commands that `;` separates run concurrently.
 
 import { once } from "node:events";
 import { argv, env, exit, stdin, stdout } from "node:process";
@@ -21,6 +21,7 @@ const connectors = {
       autoResendUnfulfilledCommands: false,
       enableOfflineQueue: false,
       commandTimeout: 3000,
+      socketTimeout: 3000,
     }).on("error", () => {});
     await once(client, "ready");
     return (words) => client.call(...words);
@@ -29,6 +30,7 @@ const connectors = {
 
 const sendCommand = await connectors[argv[2]]();
 for await (const line of createInterface({ input: stdin })) {
-  stdout.write(`${await sendCommand(line.split(" ")).catch(() => "error")}\n`);
+  const replies = line.split(";").map((command) => sendCommand(command.split(" ")));
+  stdout.write(`${await Promise.all(replies).catch(() => "error")}\n`);
 }
 exit(0);

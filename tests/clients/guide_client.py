@@ -1,11 +1,13 @@
 """Runs each line of its input as a command, and prints one line for each.
 
 It uses the library in its argument, with the settings of docs/guide/redis.md.
+Commands that `;` separates run concurrently.
 """
 
 import os
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import glide_sync
 import redis
@@ -27,8 +29,10 @@ if __name__ == "__main__":
     glide_sync.Logger.set_logger_config(glide_sync.LogLevel.OFF)
     send_command = connect_client(sys.argv[1], int(os.environ["FARLEAF_PORT"]))
     for line in sys.stdin:
+        commands = [command.split() for command in line.split(";")]
         try:
-            reply = send_command(line.split())
+            with ThreadPoolExecutor(len(commands)) as executor:
+                *_, reply = executor.map(send_command, commands)
         except (redis.RedisError, glide_sync.GlideError):
             reply = "error"
         print(reply.decode() if isinstance(reply, bytes) else reply, flush=True)

@@ -1,12 +1,12 @@
 # Runs each line of its input as a command, with redis-rb and the settings of docs/guide/redis.md,
-# and prints one line for each.
+# and prints one line for each. Commands that `;` separates form a pipeline.
 
 require "redis"
 
 $stdout.sync = true
 client = Redis.new(host: "127.0.0.1", port: Integer(ENV["FARLEAF_PORT"]), timeout: 3, reconnect_attempts: 0)
 $stdin.each_line do |line|
-  puts client.call(*line.split)
+  puts client.pipelined { |pipeline| line.split(";").each { |command| pipeline.call(*command.split) } }.last
 rescue Redis::BaseError
   puts "error"
 end

@@ -12,7 +12,15 @@ from pathlib import Path
 
 import pytest
 
-from cluster import TIMEOUT_SECONDS, Cluster, create_environment, start_cluster, start_resp_server
+from cluster import (
+    TIMEOUT_SECONDS,
+    Cluster,
+    create_environment,
+    find_resp_server,
+    pause_processes,
+    start_cluster,
+    start_resp_server,
+)
 
 PROGRAM = Path(__file__).with_name("guide_client")
 COMMANDS: dict[str, list[str | Path]] = {
@@ -106,3 +114,19 @@ def test_a_write_that_fails_in_a_restart_does_not_run_later(
         with start_resp_server(open_cluster, port=port):
             wait_until_connected(run_command)
             assert run_command(f"GET key:{library}") == "newer"
+
+
+# node-redis never times out a command that it has sent.
+@pytest.mark.parametrize("library", sorted(COMMANDS.keys() - {"node-redis"}))
+def test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later(
+    open_cluster: Cluster, library: str
+) -> None:
+    client, keys = open_cluster.connect_client(), [f"paused:{index}" for index in range(8)]
+    with start_resp_server(open_cluster) as port, start_client(library, port) as run_command:
+        with pause_processes(find_resp_server()):
+            # The values exceed the buffer of the server's socket.
+            assert run_command(";".join(f"SET {key} {'older' * 12000}" for key in keys)) == "error"
+            client.mset(dict.fromkeys(keys, "newer"))
+        wait_until_connected(run_command)
+    # The server has finished its commands before its exit.
+    assert [key for key in keys if client.get(key) != b"newer"] == []

@@ -3,7 +3,7 @@
 //! It is three messages of [`MESSAGE_BYTES`], and the server sends first:
 //!
 //! 1. The server sends its nonce, whether it has a token, and whether it uses TLS.
-//! 2. The client sends its nonce, and an HMAC-SHA256 of both nonces under the token.
+//! 2. The client sends its nonce, an HMAC-SHA256 of both nonces under the token, and whether it reads clock notices.
 //! 3. The server sends its verdict and, if the client's proof holds, a proof of its own and a [`ClockReading`].
 //!
 //! The token is never sent. Frames follow the third message. With TLS, a session starts after the first
@@ -22,8 +22,9 @@ use crate::wire::WIRE_VERSION;
 pub const MESSAGE_BYTES: usize = 64;
 
 /// One handshake message: magic (8 bytes), the lowest wire version of its sender (4), flag (1), the number of
-/// higher versions that the sender supports (1), the TLS flag (1), zero (1), nonce (16) and proof (32). The size, the magic and the
-/// position of the versions are the same in every wire version. A connection uses the highest version of both sides.
+/// higher versions that the sender supports (1), the TLS flag (1), the flag of clock notices (1), nonce (16) and proof (32).
+/// The size, the magic and the position of the versions are the same in every wire version. A connection uses the highest
+/// version of both sides.
 pub type Message = [u8; MESSAGE_BYTES];
 /// Bytes from a cryptographic random generator, used for one handshake only.
 pub type Nonce = [u8; 16];
@@ -31,6 +32,7 @@ pub type Nonce = [u8; 16];
 type Proof = [u8; 32];
 
 const MAGIC: &[u8; 8] = b"FARLEAF\n";
+const CLOCK_NOTICE_FLAG_INDEX: usize = 15;
 // Distinct labels keep the proof of one side from being replayed as that of the other.
 const CLIENT_LABEL: &[u8] = b"farleaf client";
 const SERVER_LABEL: &[u8] = b"farleaf server";
@@ -156,6 +158,17 @@ impl ClockReading {
         let [clock_id, time] = [2, 3].map(|index| u64::from_le_bytes(message.as_chunks().0[index]));
         (clock_id != 0).then_some(Self { clock_id, time: Timestamp(time) })
     }
+}
+
+/// Makes the `message` of a client ask for each [`ClockNotice`](crate::wire::ClockNotice). A server that has none
+/// ignores the flag.
+pub fn request_clock_notices(message: &mut Message) {
+    message[CLOCK_NOTICE_FLAG_INDEX] = 1;
+}
+
+/// Returns whether the `message` of a client asks for clock notices.
+pub fn are_clock_notices_requested(message: &Message) -> bool {
+    message[CLOCK_NOTICE_FLAG_INDEX] != 0
 }
 
 /// Returns whether the first `message` of a server announces TLS.

@@ -63,6 +63,8 @@ pub(crate) struct Connection {
     is_streaming: bool,
     /// Whether a turn has used all input, and none is known to have arrived since.
     is_drained: bool,
+    /// Set once all further input fails, since its age is unknown: when the connection closes at the latest.
+    refusal_deadline: Option<Instant>,
     closing: Closing,
 }
 
@@ -96,6 +98,7 @@ impl Connection {
             is_backlogged: false,
             is_streaming: false,
             is_drained,
+            refusal_deadline: None,
             closing: Closing::default(),
         })
     }

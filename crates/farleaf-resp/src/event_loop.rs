@@ -37,8 +37,10 @@ const POLLS_PER_MAINTENANCE: u32 = 8;
 const MAX_BUSY_SLEEP_DURATION: Duration = Duration::from_millis(5);
 /// A shutdown waits this long for the `EXEC` of an open transaction.
 const TRANSACTION_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// A shorter suspend of the machine hardly extends a timeout, and can be an error of its measurement.
-const MIN_SUSPEND_DURATION: Duration = Duration::from_millis(10);
+/// A suspend of this length, or of this fraction of the timeout, closes all connections. After a shorter one, TCP
+/// retransmits what the machine has missed within the timeout.
+const MIN_SUSPEND_DURATION: Duration = Duration::from_millis(500);
+const SUSPEND_TIMEOUT_DIVISOR: u32 = 3;
 
 pub(crate) struct EventLoop {
     shared: Arc<Shared>,
@@ -228,13 +230,24 @@ impl EventLoop {
         self.admission.close_account(connection.account);
     }
 
-    /// Cancels all commands and closes all connections if the machine has been suspended. The age of their input is
-    /// unknown, since [`Instant`] has stood still, and the close of a client that has given up may arrive much later.
+    /// Cancels all commands and closes all connections after a long suspend of the machine, since the commands and the
+    /// close of a client that has given up may arrive much later. The worker counts a short one toward the timeouts.
     #[inline]
     fn handle_suspend(&mut self) {
         let total = self.worker.get_suspended_duration();
         let duration = total - std::mem::replace(&mut self.suspended_duration, total);
-        if duration < MIN_SUSPEND_DURATION {
+        if duration.is_zero() {
+            return;
+        }
+        let timeout = self.shared.options.client.get_timeout();
+        if duration < MIN_SUSPEND_DURATION.min(timeout / SUSPEND_TIMEOUT_DIVISOR) {
+            // The deadline of a range delete is not the worker's.
+            for (index, Connection { pipeline, liveness, .. }) in &mut self.connections {
+                if pipeline.scheduler.has_range_delete() {
+                    liveness.backdate_proof(duration);
+                    self.range_deadlines.record_proof(index, liveness.get_connected_at());
+                }
+            }
             return;
         }
         tracing::warn!(?duration, "closing all connections after a suspend of the machine");

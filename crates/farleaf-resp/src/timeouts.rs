@@ -5,6 +5,8 @@
 //!    long pipeline does not time out ([`timers`]).
 //! 3. That of a write begins no later than its client is known to have been connected ([`liveness`]).
 //! 4. A range delete has a timeout for each step, so rule 3 gives it a deadline of its own ([`range_deadlines`]).
+//! 5. Input that waits in the client behind input that has timed out can be as old. So none of it runs, and the
+//!    connection closes (journal/bug-blocked-input-runs-late.md).
 
 mod liveness;
 mod range_deadlines;

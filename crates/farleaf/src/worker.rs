@@ -173,8 +173,8 @@ impl Worker {
     }
 
     /// Returns for how long the machine has been suspended, from the start of this worker until its latest poll. Timeouts
-    /// count that time, and [`Instant`] does not. So after an increase, pass no earlier instant to [`Worker::submit_backdated`].
-    /// A stop of all clocks of a virtual machine counts from the next connection to a memory server on.
+    /// count that time, also in [`Worker::submit_backdated`], and [`Instant`] does not. A stop of all clocks of a virtual
+    /// machine counts from the next reply of a memory server on, with about 90% of its length.
     #[inline]
     pub fn get_suspended_duration(&self) -> Duration {
         self.driver.get_suspended_duration()

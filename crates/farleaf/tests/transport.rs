@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use farleaf::transport::Driver;
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::handshake::{ServerHandshake, Token};
-use farleaf_fabric::wire::{MAX_VERB_BYTES, ReplyHeader, ReplyStatus, RequestHeader};
-use farleaf_fabric::{Address, LinkError, Region};
+use farleaf_fabric::wire::{ClockNotice, MAX_VERB_BYTES, ReplyHeader, ReplyStatus, RequestHeader};
+use farleaf_fabric::{Address, LinkError, Region, Timestamp};
 use futures::future::{join, try_join_all};
 
 const ADDRESS: Address = Address { region: Region::Data, offset: 0 };
@@ -81,6 +81,30 @@ fn receives_split_and_joined_replies_from_a_named_host() {
     assert_eq!(*read.unwrap(), [1; 1024]);
     // The end of the stream must be noticed although no reply is outstanding.
     driver.block_on(link.wait_for_failure()).unwrap();
+    server.join().unwrap();
+}
+
+#[test]
+fn a_clock_notice_advances_the_clock_before_its_reply_is_used() {
+    let (port, server) = start_server("", |mut stream| {
+        for (seconds, length) in [(5000, 8), (5100, 1024)] {
+            read_request(&mut stream);
+            let notice = ClockNotice(Timestamp(0) + Duration::from_secs(seconds));
+            write_slowly(
+                &mut stream,
+                &[&notice.encode()[..], &encode_reply(&vec![1; length])].concat(),
+            );
+        }
+    });
+    let mut driver = Driver::new(None).unwrap();
+    let fabric = driver.get_fabric();
+    let link = fabric.connect(&format!("127.0.0.1:{port}"));
+    for (length, expected_seconds) in [(8, 0..60), (1024, 90..150)] {
+        let read = async { (link.read(ADDRESS, length).await, fabric.get_time()) };
+        let (result, time) = driver.block_on(read).unwrap();
+        assert_eq!(*result.unwrap(), vec![1; length]);
+        assert!(expected_seconds.contains(&(time - Timestamp(0)).as_secs()), "time is {time:?}");
+    }
     server.join().unwrap();
 }
 

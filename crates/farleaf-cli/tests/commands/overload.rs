@@ -207,6 +207,34 @@ fn commands_that_have_waited_in_the_kernel_for_the_timeout_are_not_run() {
 }
 
 #[test]
+fn commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run() {
+    let pool = Pool::start(3);
+    let mut server = start_server(&create_launcher(), &pool, &["--timeout=1s"]);
+    let mut connection = Connection::open(&server);
+    assert_eq!(connection.run_command("PING"), "+PONG");
+
+    pause_all_threads(&mut server);
+    // The commands exceed the buffer of the server's socket.
+    let commands: String = (0..2000).map(|it| format!("SET late:{it} {:300}x\r\n", "")).collect();
+    let mut stream = connection.0.get_ref().try_clone().unwrap();
+    let sender = thread::spawn(move || stream.write_all(commands.as_bytes()));
+    thread::sleep(Duration::from_millis(1200));
+    server.resume();
+    assert!(connection.read_line().contains("not applied"));
+    for reply in (&mut connection.0).lines().map(Result::unwrap) {
+        assert!(reply.contains("not applied"), "{reply}");
+    }
+    sender.join().unwrap().unwrap();
+    drop(connection);
+    wait_until("a write succeeds", || {
+        Connection::open(&server).run_command("SET key value") == "+OK"
+    });
+    server.terminate();
+    server.wait_for_exit().unwrap();
+    assert_eq!(pool.run(&["scan", "--count"]), "1\n");
+}
+
+#[test]
 fn a_write_that_waits_in_the_worker_is_cancelled_when_its_client_gives_up() {
     let mut pool = Pool::start(3);
     let mut server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);

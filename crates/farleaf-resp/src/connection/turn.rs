@@ -39,15 +39,33 @@ impl Connection {
             self.timer.advance_start(turn.observed_at);
         }
         let started_at = self.get_timeout_start(turn.observed_at);
-        if turn.step.now - started_at >= turn.shared.options.client.get_timeout() {
-            self.expire_input(if turn.grant.is_admitted == [true; LANES.len()] {
-                Cause::Timeout
+        let timeout = turn.shared.options.client.get_timeout();
+        if turn.step.now - started_at >= timeout {
+            let is_admitted = turn.grant.is_admitted == [true; LANES.len()];
+            let cause = if is_admitted { Cause::Timeout } else { Cause::Overloaded };
+            if self.liveness.may_have_blocked_input(&self.socket) {
+                self.pipeline.expire_input(usize::MAX, cause);
+                self.refusal_deadline.get_or_insert(turn.step.now + timeout);
             } else {
-                Cause::Overloaded
-            });
-            // That applies to no input that arrives later.
+                // The client could send, so input that arrives later is new.
+                self.expire_input(cause);
+            }
             self.restart_timers(turn.observed_at);
         }
+    }
+
+    /// Closes a connection whose input is refused, once every command that has arrived has failed. A pause in the
+    /// input proves nothing about the rest, which the client may have yet to move from its own buffer.
+    #[inline]
+    fn close_after_refusals(&mut self, now: Instant) -> bool {
+        let is_due = !self.pipeline.is_closed()
+            && self.refusal_deadline.is_some_and(|deadline| {
+                deadline <= now || (self.is_drained && self.socket.get_input().is_empty())
+            });
+        if is_due {
+            self.pipeline.close_after_transaction();
+        }
+        is_due && self.pipeline.is_closed()
     }
 
     fn restart_timers(&mut self, observed_at: Instant) {
@@ -61,7 +79,10 @@ impl Connection {
         if !self.awaits_request() || self.socket.get_unsent_length() > 0 {
             self.request_awaited_since = turn.step.now;
         }
-        let progress = self.transfer_commands(turn);
+        let mut progress = self.transfer_commands(turn);
+        if self.close_after_refusals(turn.step.now) {
+            progress = progress.map(|_| Progress::Runnable);
+        }
         if self.socket.get_tls().is_some_and(TlsCodec::is_near_record_limit) {
             self.close_at_record_limit();
         }
@@ -285,7 +306,10 @@ impl Connection {
             };
         }
         // TLS records in the kernel have counted with their overhead, and the excess would fail later commands.
-        if self.pipeline.has_expired_input() && self.socket.count_queued_bytes() == 0 {
+        if self.pipeline.has_expired_input()
+            && self.refusal_deadline.is_none()
+            && self.socket.count_queued_bytes() == 0
+        {
             self.pipeline.limit_expired_input(self.socket.get_received_length());
         }
         // The replies that needed no operation.

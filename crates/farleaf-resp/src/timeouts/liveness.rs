@@ -53,6 +53,16 @@ impl Liveness {
         self.connected_at
     }
 
+    /// Adds to the age of the proof a `duration` that [`Instant`] has not counted.
+    pub(crate) fn backdate_proof(&mut self, duration: Duration) {
+        self.connected_at = self.connected_at.checked_sub(duration).unwrap_or(self.connected_at);
+    }
+
+    /// Returns whether input may wait in the client, because the kernel's buffer is full or has just been.
+    pub(crate) fn may_have_blocked_input(&self, socket: &Socket) -> bool {
+        self.full_receive_at.is_some() || socket.count_queued_bytes() >= MIN_FULL_RECEIVE_BYTES
+    }
+
     /// Returns whether a third of the timeout has passed without proof.
     pub(crate) fn is_proof_expiring(&self, now: Instant) -> bool {
         now - self.connected_at >= self.timeout / 3

@@ -2,14 +2,13 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::Link;
 use farleaf_fabric::handshake::Token;
+use farleaf_fabric::{Link, Timestamp};
 use mio::Registry;
 use mio::event::Event;
 
 use super::connector::{Connector, convert_error};
 use super::framing::Framing;
-use super::poller::Poller;
 use super::resolver::Resolution;
 use super::server_clocks::ClockSample;
 use super::stream::Stream;
@@ -37,20 +36,21 @@ impl Connection {
         &self.link
     }
 
-    pub(super) fn is_open(&self) -> bool {
-        matches!(self.state, State::Open(..))
-    }
-
     pub(super) fn get_in_flight_count(&self) -> usize {
         self.link.get_in_flight_count()
     }
 
     /// Sends the frames that are due, or starts the connection attempts that are due.
-    pub(super) fn send_requests(&mut self, registry: &Registry, token: Option<&Token>) {
+    pub(super) fn send_requests(
+        &mut self,
+        registry: &Registry,
+        token: Option<&Token>,
+        now: Timestamp,
+    ) {
         let result = match &mut self.state {
             State::Connecting(connector) => connector.start_attempts(registry, token),
             State::Open(stream, framing) => {
-                framing.send_requests(stream, &self.link).map_err(convert_error)
+                framing.send_requests(stream, &self.link, now).map_err(convert_error)
             }
         };
         if let Err(error) = result {
@@ -58,12 +58,16 @@ impl Connection {
         }
     }
 
-    /// Returns the clock of the server if `event` has completed the handshake.
-    pub(super) fn handle_event(&mut self, event: &Event, poller: &Poller) -> Option<ClockSample> {
+    /// Returns the clock of the server if `event` has brought a reading of it.
+    pub(super) fn handle_event(
+        &mut self,
+        event: &Event,
+        registry: &Registry,
+    ) -> Option<ClockSample> {
         match &mut self.state {
             State::Connecting(connector) => {
-                let (stream, sample) = connector.advance_handshakes(poller)?;
-                self.state = State::Open(stream, Framing::default());
+                let (stream, sample) = connector.advance_handshakes(registry)?;
+                self.state = State::Open(stream, Framing::new(sample));
                 sample
             }
             State::Open(stream, framing) => {
@@ -74,7 +78,7 @@ impl Connection {
                 {
                     self.link.fail(convert_error(error));
                 }
-                None
+                framing.clock_sample.take()
             }
         }
     }

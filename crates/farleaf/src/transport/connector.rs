@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::handshake::{
     ClientHandshake, ClockReading, MESSAGE_BYTES, Message, Token, is_tls_announced,
+    request_clock_notices,
 };
 use farleaf_fabric::{Fabric, LinkError, Sleep, Timestamp};
 use farleaf_tls::TlsCodec;
@@ -19,7 +20,6 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry};
 use rustix::io::Errno;
 
-use super::poller::Poller;
 use super::resolver::{Resolution, has_expired};
 use super::server_clocks::ClockSample;
 use super::stream::{Receipt, Stream};
@@ -86,25 +86,22 @@ impl Connector {
     /// the clock of its server.
     pub(super) fn advance_handshakes(
         &mut self,
-        poller: &Poller,
+        registry: &Registry,
     ) -> Option<(Stream, Option<ClockSample>)> {
         for mut handshake in std::mem::take(&mut self.handshakes) {
             match handshake.advance() {
                 Ok(false) => self.handshakes.push(handshake),
                 // The end of the stream may have come with this event. Registering repeats it.
                 Ok(true) => {
-                    match poller.get_registry().reregister(
+                    match registry.reregister(
                         &mut handshake.stream.socket,
                         self.poll_token,
                         INTEREST,
                     ) {
                         Ok(()) => {
-                            let (requested_at, received_at) =
-                                (self.started_at, poller.read_clock());
                             let sample = handshake.clock_reading.map(|reading| ClockSample {
                                 reading,
-                                requested_at,
-                                received_at,
+                                requested_at: self.started_at,
                             });
                             return Some((handshake.stream, sample));
                         }
@@ -181,7 +178,10 @@ impl Handshake {
         while self.stream.receive(&mut self.input).map_err(convert_error)? != Receipt::Nothing {
             let Some(message) = self.take_message().map_err(convert_error)? else { continue };
             match self.protocol.handle_message(&message) {
-                Ok(Some(answer)) => self.send_bytes(&answer).map_err(convert_error)?,
+                Ok(Some(mut answer)) => {
+                    request_clock_notices(&mut answer);
+                    self.send_bytes(&answer).map_err(convert_error)?;
+                }
                 Ok(None) => {
                     self.clock_reading = ClockReading::decode(&message);
                     return Ok(true);

@@ -3,12 +3,15 @@
 //! A frame normally takes one `send` and one `recv`, and its reply is received into the buffer from
 //! which the tasks read it.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Write};
 use std::mem;
 
-use farleaf_fabric::Link;
-use farleaf_fabric::wire::{LogTrailer, ReplyHeader};
+use farleaf_fabric::handshake::ClockReading;
+use farleaf_fabric::wire::{ClockNotice, LogTrailer, ReplyHeader, ReplyStatus};
+use farleaf_fabric::{Link, Timestamp};
 
+use super::server_clocks::ClockSample;
 use super::stream::{Receipt, Stream};
 
 /// The first read for a reply of unknown length, which is the answer to a control call.
@@ -25,10 +28,26 @@ pub(super) struct Framing {
     /// The send buffer of the socket was full, and no writable event has arrived since.
     pub(super) is_send_blocked: bool,
     reply: Vec<u8>,
+    /// For each request without a reply, a time before it left.
+    request_times: VecDeque<Timestamp>,
+    /// That of the server's handshake.
+    clock_id: u64,
+    /// That of the last clock notice, until the driver takes it.
+    pub(super) clock_sample: Option<ClockSample>,
 }
 
 impl Framing {
-    pub(super) fn send_requests(&mut self, stream: &mut Stream, link: &Link) -> io::Result<()> {
+    /// Starts after a handshake that has given `clock_sample`.
+    pub(super) fn new(clock_sample: Option<ClockSample>) -> Self {
+        Self { clock_id: clock_sample.map_or(0, |it| it.reading.clock_id), ..Self::default() }
+    }
+
+    pub(super) fn send_requests(
+        &mut self,
+        stream: &mut Stream,
+        link: &Link,
+        now: Timestamp,
+    ) -> io::Result<()> {
         while !self.is_send_blocked {
             if self.request.is_empty() {
                 let Some(request) = link.is_frame_due().then(|| link.take_request()).flatten()
@@ -36,6 +55,7 @@ impl Framing {
                     break;
                 };
                 (self.request, self.sent_length) = (request, 0);
+                self.request_times.push_back(now);
                 if let Some(tls) = &mut stream.tls {
                     tls.queue_plaintext(&self.request)?;
                     self.request.clear();
@@ -65,7 +85,8 @@ impl Framing {
     ) -> io::Result<()> {
         while link.get_error().is_none() {
             let reply_length = self
-                .get_reply_length()?
+                .get_reply_header()?
+                .map(|header| ReplyHeader::BYTES + header.body_length)
                 .or(link.get_expected_reply_length().map(|length| length + TRAILER_CAPACITY))
                 .unwrap_or(CONTROL_REPLY_CAPACITY);
             if self.reply.capacity() == 0 {
@@ -90,17 +111,36 @@ impl Framing {
     }
 
     fn deliver_complete_replies(&mut self, link: &Link) -> io::Result<()> {
-        while let Some(length) = self.get_reply_length()?.filter(|&n| n <= self.reply.len()) {
+        loop {
+            self.remove_clock_notices();
+            let Some(header) = self.get_reply_header()? else { return Ok(()) };
+            let length = ReplyHeader::BYTES + header.body_length;
+            if length > self.reply.len() {
+                return Ok(());
+            }
+            if header.status != ReplyStatus::Notice {
+                self.request_times.pop_front();
+            }
             // A read can reach into the next reply only if several frames are in flight, or after a notice.
             let rest = self.reply.split_off(length);
             link.deliver_reply(mem::replace(&mut self.reply, rest));
         }
-        Ok(())
     }
 
-    /// Returns the length of the current reply, header included, once its header is complete.
-    fn get_reply_length(&self) -> io::Result<Option<usize>> {
-        let header = self.reply.first_chunk().map(ReplyHeader::decode).transpose();
-        Ok(header.map_err(io::Error::other)?.map(|header| ReplyHeader::BYTES + header.body_length))
+    /// A clock notice is ahead of the reply to the oldest request, which the server had received when it read its clock.
+    fn remove_clock_notices(&mut self) {
+        while let Some(&requested_at) = self.request_times.front()
+            && let Some(ClockNotice(time)) =
+                self.reply.first_chunk().copied().and_then(ClockNotice::decode)
+        {
+            let reading = ClockReading { clock_id: self.clock_id, time };
+            self.clock_sample = Some(ClockSample { reading, requested_at });
+            self.reply.drain(..ClockNotice::BYTES);
+        }
+    }
+
+    /// Returns the header of the current reply, once that header is complete.
+    fn get_reply_header(&self) -> io::Result<Option<ReplyHeader>> {
+        self.reply.first_chunk().map(ReplyHeader::decode).transpose().map_err(io::Error::other)
     }
 }

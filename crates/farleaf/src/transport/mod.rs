@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 pub use farleaf_fabric::Fabric;
 use farleaf_fabric::handshake::Token;
-use farleaf_fabric::{Link, SpinPolicy, Timestamp};
+use farleaf_fabric::{SpinPolicy, Timestamp};
 use mio::Registry;
 use mio::event::Event;
 use slab::Slab;
@@ -31,7 +31,7 @@ use slab::Slab;
 use self::connection::Connection;
 use self::poller::Poller;
 use self::resolver::Resolver;
-use self::server_clocks::{PROBE_INTERVAL, ServerClocks};
+use self::server_clocks::ServerClocks;
 pub use self::signal::WorkerWaker;
 use self::work_clock::WorkClock;
 
@@ -63,9 +63,6 @@ pub struct Driver {
     received_at: Timestamp,
     work_clock: Rc<WorkClock>,
     server_clocks: ServerClocks,
-    /// A link that exists only for the clock in its handshake.
-    clock_probe: Option<Rc<Link>>,
-    probed_at: Timestamp,
 }
 
 impl Driver {
@@ -94,8 +91,6 @@ impl Driver {
             received_at: Timestamp(0),
             work_clock,
             server_clocks: ServerClocks::default(),
-            clock_probe: None,
-            probed_at: Timestamp(0),
         })
     }
 
@@ -131,9 +126,6 @@ impl Driver {
     ) -> io::Result<()> {
         let now = self.update_time();
         self.work_clock.start_turn(now);
-        if now - self.probed_at >= PROBE_INTERVAL {
-            self.start_clock_probe(now);
-        }
         let is_late = now - self.received_at > MAX_TURN_INTERVAL;
         if is_late || self.run_and_send(&mut poll_tasks) {
             self.poller.collect_events()?;
@@ -146,15 +138,6 @@ impl Driver {
         self.work_clock.end_turn(self.fabric.get_time());
         self.poller.measure_suspends(self.fabric.get_time());
         Ok(())
-    }
-
-    /// Connects to the server that follows the last one among those with an open connection.
-    #[cold]
-    fn start_clock_probe(&mut self, now: Timestamp) {
-        let open = self.connections.iter().filter(|(_, connection)| connection.is_open());
-        let address =
-            self.server_clocks.choose_next(open.map(|(_, it)| it.get_link().get_address()));
-        (self.clock_probe, self.probed_at) = (address.map(|it| self.fabric.connect(it)), now);
     }
 
     /// Sets the time of the fabric to the present.
@@ -216,9 +199,9 @@ impl Driver {
             entry.insert(Connection::new(link, resolution, poll_token));
         }
 
-        let registry = self.poller.get_registry();
+        let (registry, now) = (self.poller.get_registry(), self.fabric.get_time());
         self.connections.retain(|_, connection| {
-            connection.send_requests(registry, self.token.as_ref());
+            connection.send_requests(registry, self.token.as_ref(), now);
             !connection.is_finished()
         });
     }
@@ -255,19 +238,18 @@ impl Driver {
 
     fn receive_replies(&mut self) {
         self.received_at = self.update_time();
+        let mut min_time = self.received_at;
         for event in &self.poller.events {
             let index = event.token().0.checked_sub(FIRST_RESERVED_TOKEN.0);
             if let Some(connection) = index.and_then(|index| self.connections.get_mut(index))
-                && let Some(sample) = connection.handle_event(event, &self.poller)
+                && let Some(sample) = connection.handle_event(event, self.poller.get_registry())
             {
-                let link = connection.get_link();
-                if self.clock_probe.take_if(|probe| Rc::ptr_eq(probe, link)).is_some() {
-                    self.server_clocks.add_probe_sample(link.get_address(), sample);
-                } else {
-                    let lost_time = self.server_clocks.add_link_sample(link.get_address(), sample);
-                    self.poller.lost_time.update(|total| total + lost_time);
-                }
+                let address = connection.get_link().get_address();
+                min_time = min_time.max(self.server_clocks.add_sample(address, sample));
             }
+        }
+        if min_time > self.received_at {
+            self.poller.advance_clock(min_time);
         }
         // The process may have been paused meanwhile. No deadline may be checked with a time before a reply.
         self.update_time();

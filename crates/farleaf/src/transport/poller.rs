@@ -7,7 +7,7 @@
 //! The clock is `CLOCK_BOOTTIME`. [`Instant`] stands still during a suspend of the machine, after which a request
 //! would run although its caller has given up. The driver adds the time for which even that clock has stood still.
 
-use std::cell::Cell;
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
@@ -26,6 +26,8 @@ use super::signal::Signal;
 const SIGNAL_TOKEN: Token = Token(usize::MAX - 1);
 const TIMER_TOKEN: Token = Token(usize::MAX - 2);
 const MAX_EVENTS_PER_WAIT: usize = 1024;
+/// Only a server whose clock is far too fast causes this many within a timeout, and each is then short.
+const MAX_RECORDED_SUSPENDS: usize = 1024;
 
 pub(super) struct Poller {
     poll: Poll,
@@ -35,9 +37,11 @@ pub(super) struct Poller {
     /// The result of [`read_boot_time`] at `origin`.
     boot_origin: Duration,
     /// The part of the clock that [`read_boot_time`] lacks.
-    pub(super) lost_time: Cell<Duration>,
+    lost_time: Duration,
     /// The part of the clock that [`Instant`] lacks.
     pub(super) suspended_duration: Duration,
+    /// When each of the latest increases of `suspended_duration` was measured, and its value before, oldest first.
+    suspends: VecDeque<(Instant, Duration)>,
     timer: OwnedFd,
     timer_deadline: Timestamp,
 }
@@ -69,8 +73,9 @@ impl Poller {
             signal,
             origin,
             boot_origin,
-            lost_time: Cell::default(),
+            lost_time: Duration::ZERO,
             suspended_duration,
+            suspends: VecDeque::new(),
             timer,
             timer_deadline: Timestamp(0),
         })
@@ -81,20 +86,36 @@ impl Poller {
     }
 
     pub(super) fn read_clock(&self) -> Timestamp {
-        Timestamp(0) + (read_boot_time() - self.boot_origin + self.lost_time.get())
+        Timestamp(0) + (read_boot_time() - self.boot_origin + self.lost_time)
+    }
+
+    /// Moves the clock forward to `min_time`, unless it has reached that.
+    pub(super) fn advance_clock(&mut self, min_time: Timestamp) {
+        self.lost_time += min_time - self.read_clock();
+        // The timer would expire late.
+        self.timer_deadline = Timestamp(0);
     }
 
     /// Updates `suspended_duration` from an earlier `time` of the clock. A delay since then only lowers the estimate.
     pub(super) fn measure_suspends(&mut self, time: Timestamp) {
-        let duration = (time - Timestamp(0)).saturating_sub(self.origin.elapsed());
-        self.suspended_duration = self.suspended_duration.max(duration);
+        let now = Instant::now();
+        let duration = (time - Timestamp(0)).saturating_sub(now - self.origin);
+        if duration > self.suspended_duration {
+            if self.suspends.len() == MAX_RECORDED_SUSPENDS {
+                self.suspends.pop_front();
+            }
+            self.suspends.push_back((now, self.suspended_duration));
+            self.suspended_duration = duration;
+        }
     }
 
-    /// Returns the time that the clock shows at `instant`, if that follows the start of this poller and the last
-    /// suspend that it has measured.
+    /// Returns the time of the clock at `instant`. A suspend counts as having happened when it was measured, so
+    /// it adds to the age of every earlier instant.
     #[inline]
     pub(super) fn convert_instant(&self, instant: Instant) -> Timestamp {
-        Timestamp(0) + self.suspended_duration + instant.saturating_duration_since(self.origin)
+        let later_suspends = self.suspends.iter().rev().take_while(|it| instant <= it.0);
+        let offset = later_suspends.last().map_or(self.suspended_duration, |it| it.1);
+        Timestamp(0) + offset + instant.saturating_duration_since(self.origin)
     }
 
     /// Collects the events that are ready now.

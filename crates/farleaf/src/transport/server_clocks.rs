@@ -1,129 +1,82 @@
-//! Measures the time for which every clock of this machine has stood still, as a hypervisor can make them.
+//! Bounds the local time from below by the clocks of the memory servers, since a hypervisor can stop every local clock.
 //!
-//! A stop that outlasts the lease timeout ends the leases, so no request continues without a new connection.
-//! Its handshake has the clock of the memory server, which has kept running (journal/bug-write-after-suspend.md).
+//! A write can follow a newer one only by a reply that a server has produced after that one began. Each reply comes
+//! with the time of its server, so the deadline of the write is checked against that (journal/bug-write-after-suspend.md).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 use farleaf_fabric::handshake::ClockReading;
 
-/// The driver reads the clock of one server at this interval, so that drift cannot hide a stop.
-pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// Linux lets a time daemon change the rate of a clock by this share, and chrony uses up to 1/12.
-const MAX_DRIFT: f64 = 0.1;
-/// Half of the lease timeout. A shorter stop has ended no lease, so it is not the reason for a new link.
-const MIN_STOP_DURATION: Duration = Duration::from_millis(500);
+/// Linux lets a time daemon change the rate of a clock by one part in this many, and chrony uses up to one in 12.
+const DRIFT_DIVISOR: u32 = 10;
 
-/// A reading of a server's clock, and the times of the local clock between which the server took it.
+/// A reading of a server's clock, and a time of the local clock before the server took it.
 #[derive(Clone, Copy)]
 pub(super) struct ClockSample {
     pub(super) reading: ClockReading,
     pub(super) requested_at: Timestamp,
-    pub(super) received_at: Timestamp,
-}
-
-impl ClockSample {
-    /// Returns the time that the local clock has lost since `earlier`, or 0 if drift or a short stop explains it.
-    fn measure_lost_time(&self, earlier: &Self) -> Duration {
-        if self.reading.clock_id != earlier.reading.clock_id {
-            return Duration::ZERO;
-        }
-        let elapsed = self.reading.time - earlier.reading.time;
-        let lost_time = elapsed.saturating_sub(self.received_at - earlier.requested_at);
-        let is_stop = lost_time > elapsed.mul_f64(MAX_DRIFT).max(MIN_STOP_DURATION);
-        if is_stop { lost_time } else { Duration::ZERO }
-    }
-}
-
-struct Reference {
-    sample: ClockSample,
-    /// Whether the last probe has found a stop since `sample`.
-    has_stop: bool,
 }
 
 #[derive(Default)]
 pub(super) struct ServerClocks {
-    /// The latest sample of each server, by its address.
-    references: BTreeMap<String, Reference>,
-    probed_address: String,
+    /// By address: the latest reading, with the highest bound that any sample of its clock gives.
+    references: BTreeMap<String, ClockSample>,
 }
 
 impl ServerClocks {
-    /// Returns which of `addresses` to probe. They take turns.
-    pub(super) fn choose_next<'a>(
-        &mut self,
-        addresses: impl Iterator<Item = &'a str>,
-    ) -> Option<&'a str> {
-        let with_clocks = addresses.filter(|&address| self.references.contains_key(address));
-        let address =
-            with_clocks.min_by_key(|&address| (*address <= *self.probed_address, address))?;
-        self.probed_address = address.to_owned();
-        Some(address)
-    }
-
-    /// Adds the sample of a new link. Returns the time that the caller must add to the local clock.
-    pub(super) fn add_link_sample(&mut self, address: &str, mut sample: ClockSample) -> Duration {
-        let lost_time = self.measure_lost_time(address, &sample);
-        sample.requested_at = sample.requested_at + lost_time;
-        self.references.insert(address.to_owned(), Reference { sample, has_stop: false });
-        lost_time
-    }
-
-    /// Adds the sample of a probe. A stop that the links have survived needs no correction. But the probe
-    /// may have preceded their replacements, so only the next one forgets it.
-    pub(super) fn add_probe_sample(&mut self, address: &str, sample: ClockSample) {
-        let has_stop = !self.measure_lost_time(address, &sample).is_zero();
+    /// Returns a time that the local clock has reached, unless it has stood still.
+    pub(super) fn add_sample(&mut self, address: &str, sample: ClockSample) -> Timestamp {
         match self.references.get_mut(address) {
-            Some(reference) if has_stop && !reference.has_stop => reference.has_stop = true,
-            _ => drop(
-                self.references.insert(address.to_owned(), Reference { sample, has_stop: false }),
-            ),
+            Some(reference) if reference.reading.clock_id == sample.reading.clock_id => {
+                // The samples of two links can arrive in either order.
+                if sample.reading.time >= reference.reading.time {
+                    let elapsed = sample.reading.time - reference.reading.time;
+                    let min_time = reference.requested_at + (elapsed - elapsed / DRIFT_DIVISOR);
+                    *reference =
+                        ClockSample { requested_at: min_time.max(sample.requested_at), ..sample };
+                }
+                reference.requested_at
+            }
+            _ => {
+                self.references.insert(address.to_owned(), sample);
+                sample.requested_at
+            }
         }
-    }
-
-    fn measure_lost_time(&self, address: &str, sample: &ClockSample) -> Duration {
-        self.references
-            .get(address)
-            .map_or(Duration::ZERO, |it| sample.measure_lost_time(&it.sample))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
-    /// Returns a sample whose round trip has taken 10 ms from `local_ms` on.
-    fn create_sample(clock_id: u64, server_ms: u64, local_ms: u64) -> ClockSample {
-        let [time, requested_at, received_at] =
-            [server_ms, local_ms, local_ms + 10].map(|it| Timestamp(0) + Duration::from_millis(it));
-        ClockSample { reading: ClockReading { clock_id, time }, requested_at, received_at }
-    }
-
     #[test]
-    fn a_link_measures_a_stop_once_and_takes_nothing_else_for_one() {
+    fn the_bound_follows_the_clock_of_a_server_less_the_drift() {
+        let convert_ms = |time_ms| Timestamp(0) + Duration::from_millis(time_ms);
         let mut clocks = ServerClocks::default();
-        let mut add_sample = |address, sample| clocks.add_link_sample(address, sample).as_millis();
-        assert_eq!(add_sample("a", create_sample(1, 500_000, 0)), 0);
-        assert_eq!(add_sample("b", create_sample(2, 700_000, 0)), 0);
-        assert_eq!(add_sample("a", create_sample(1, 608_300, 100_000)), 0, "drift");
-        assert_eq!(add_sample("a", create_sample(1, 608_800, 100_100)), 0, "a short stop");
-        assert_eq!(add_sample("a", create_sample(3, 900_000, 101_000)), 0, "another process");
-        assert_eq!(add_sample("a", create_sample(3, 900_100, 109_000)), 0, "a stop of the server");
-        assert_eq!(add_sample("a", create_sample(3, 906_100, 110_000)), 4990);
-        assert_eq!(add_sample("a", create_sample(3, 906_100, 114_990)), 0, "the same stop");
-        assert_eq!(add_sample("b", create_sample(2, 815_000, 114_990)), 0, "the same stop");
-    }
-
-    #[test]
-    fn a_stop_is_forgotten_at_the_second_probe() {
-        for (probe_count, is_measured) in [(1, true), (2, false)] {
-            let mut clocks = ServerClocks::default();
-            clocks.add_link_sample("a", create_sample(1, 0, 0));
-            (0..probe_count).for_each(|_| clocks.add_probe_sample("a", create_sample(1, 900, 100)));
-            let lost_time = clocks.add_link_sample("a", create_sample(1, 1000, 200));
-            assert_eq!(!lost_time.is_zero(), is_measured);
+        for (address, clock_id, server_ms, requested_ms, expected_ms, case) in [
+            ("a", 1, 500_000, 0, 0, "the first sample"),
+            ("b", 2, 700_000, 0, 0, "another server"),
+            ("a", 1, 608_300, 100_000, 100_000, "a fast clock"),
+            ("a", 3, 900_000, 101_000, 101_000, "another boot"),
+            ("a", 3, 900_100, 109_000, 109_000, "a stop of the server's clock"),
+            ("a", 3, 900_000, 108_000, 109_000, "an earlier reading"),
+            ("a", 3, 900_500, 109_010, 109_360, "a short stop"),
+            ("a", 3, 908_500, 109_370, 116_560, "a long stop"),
+            (
+                "a",
+                3,
+                910_500,
+                109_380,
+                118_360,
+                "a second stop, with a request from before the first",
+            ),
+        ] {
+            let reading = ClockReading { clock_id, time: convert_ms(server_ms) };
+            let sample = ClockSample { reading, requested_at: convert_ms(requested_ms) };
+            assert_eq!(clocks.add_sample(address, sample), convert_ms(expected_ms), "{case}");
         }
     }
 }

@@ -1,0 +1,25 @@
+# Writes that had waited in a connected client ran after a pause of `serve`
+
+**Found by** an independent, model-run test of stock clients.
+
+**How it showed.** `serve` was paused for 6 to 11 s under 1,000 `SET`s per second of ioredis, with the settings of the guide. All calls timed out, and another client then wrote the keys. After the resume, 701 of 1,000, 2,702 of 3,000 and 5,716 of 6,000 keys were reverted. A pipeline of `redis.asyncio` reverted about 29,000 of 40,000, because its `close()` first sends the rest of its buffer. The new test showed it with valkey-glide too.
+
+**Cause.** Only the input in the server's kernel expired, which is about 95 KB. The rest waited in the client, because that buffer was full, and then counted as new.
+
+**Fix.** If input has waited for the timeout, and the kernel's buffer may be full or has just been, all further input of that connection fails. The connection closes when the server has answered all that has arrived, or after one more timeout. It does not close inside a transaction. If the buffer had room, the server has delayed no other input, and the connection continues as before.
+
+| Option | Why not |
+| --- | --- |
+| Fail commands until the input pauses, and stay open | A client that is descheduled while it empties its own buffer pauses too. |
+| Close right behind the expired input | The other commands get no reply, so a client that resends repeats its whole pipeline. |
+| Only `socketTimeout` in the guide | It helps no other client, and `redis.asyncio` closes already. |
+
+**Results.** No key was reverted in the three runs with ioredis, nor in two with `redis.asyncio`.
+
+We suspected the same bug in a pause of the memory servers. It did not show with 20,000 and 60,000 `SET`s, before or after the fix: a running server fails commands as fast as ioredis sent them.
+
+**Cost.** A connection with 16 KiB or more of input that times out before it starts is closed, also in an overload. Its commands fail until then, for at most one timeout, even if they are new.
+
+**Limits.** The server still cannot see the age of a command that a network has delayed, or that waits in a client which offers more than the pool can run. A bulk load looks the same.
+
+**Tests.** `commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run`, and `test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later` for four stock clients.
