@@ -13,6 +13,6 @@ A writer takes the lock of its own leaf over at once. Locks that need no copy ar
 
 **Rejected.** A rollback record instead of the copy makes the leaf uncertain, so a second loss would list its range again.
 
-**Cost.** The recovery of the lease ends later by the time of the writers' copies. [Unneeded lock words stay](bug-stale-locks-await-copies.md) until then.
+**Cost.** The recovery of the lease ended later by the time of the writers' copies, and unneeded lock words stayed until then. [Marks have since replaced that wait.](bug-stale-locks-await-copies.md)
 
 **Test.** `a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks` allows a write 1.2 s. The longest takes 0.96 s, and the first 2.09 s without the fix. The seeded bug `roll-back-before-copy` still covers the wait.

@@ -18,7 +18,7 @@ use std::ops::Range;
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, LeaseId, Link, ReplyData, SeededBug};
-use farleaf_layout::lock_word::get_lock_holder;
+use farleaf_layout::lock_word::{WRITTEN, get_lock_holder};
 use farleaf_layout::table::{NodeState, Table, TableEntry};
 use farleaf_layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use futures::future::{try_join, try_join_all};
@@ -72,6 +72,11 @@ impl GroupCopy<'_> {
         self.decode_state(read_word(link, self.locate_copy_word()).await?).await
     }
 
+    pub(super) async fn check_complete(&self) -> Result<bool, JoinError> {
+        let link = get_link(self.lease, self.transfer.target);
+        Ok(read_word(link, self.locate_copy_word()).await? == get_group_marker(self.transfer))
+    }
+
     /// Fills the group unless it is complete, and returns the number of copied nodes. Returns `None` if another
     /// copier has its copy word.
     pub(super) async fn complete_group(&self) -> Result<Option<usize>, JoinError> {
@@ -101,6 +106,7 @@ impl GroupCopy<'_> {
         let marked_nodes = if is_backup { self.get_range() } else { 0..0 };
         let lock_words = list_lock_words(lease, self.get_source(), marked_nodes);
         let (lock_words, node_count) = try_join(lock_words, self.post_content(table)).await?;
+        self.post_written_flags(&lock_words);
         let swap = link.compare_and_swap(self.locate_copy_word(), lease.id.0, marker);
         // Another copier revokes this lease before it takes the word.
         if ![lease.id.0, marker].contains(&wait_for_verb(link, swap).await?.get_word(0)) {
@@ -108,6 +114,22 @@ impl GroupCopy<'_> {
         }
         post_mark_removals(lease, lock_words);
         Ok(Some(node_count))
+    }
+
+    /// Flags the nodes with a lock or a mark among `lock_words` on a tracked target, so that a catch-up copies them. A
+    /// lease of release 0.5.0 has left no mark on the stale backup, and no rollback follows the mark that replaces its lock.
+    fn post_written_flags(&self, lock_words: &[(NodeId, u64)]) {
+        let (configuration, Transfer { shard, target, .. }) =
+            (&self.lease.configuration, *self.transfer);
+        if !lock_words.is_empty()
+            && configuration.find_backup_removal(shard).is_some()
+            && configuration.list_tracked_shards()[shard]
+        {
+            for &(node, _) in lock_words.iter().filter(|&&(_, word)| word != WRITTEN) {
+                let address = configuration.geometry.locate_lock(target.extent, node);
+                get_link(self.lease, target).compare_and_swap(address, 0, WRITTEN);
+            }
+        }
     }
 
     /// Posts the announcement of a mirror, which precedes every read of its source.

@@ -82,9 +82,9 @@ impl Supervisor {
         self.upkeep.transfers.prioritize_copy(node);
     }
 
-    /// As [`Supervisor::wait_until_writable`], with a lower priority than the groups that writers wait for.
-    pub async fn wait_for_deferred_copy(&self, node: NodeId) {
-        self.upkeep.transfers.wait_for_deferred_copy(node).await;
+    /// Reads whether the group of `node`, whose shard is being re-replicated, is on its backup. It queues no copy.
+    pub async fn check_copied(&self, node: NodeId) -> Result<bool, JoinError> {
+        self.upkeep.transfers.check_copied(node).await
     }
 
     /// Returns whether a recovery could take the group of `node` from a former member.

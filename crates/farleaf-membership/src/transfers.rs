@@ -103,9 +103,7 @@ pub(super) struct Transfers {
     requested_groups: RefCell<BTreeMap<NodeId, bool>>,
     /// Those that are not known to be copied, in order of request.
     urgent: RefCell<Vec<NodeId>>,
-    /// The groups that the recovery of a lease waits for. They are copied after the urgent ones.
-    deferred: RefCell<BTreeSet<NodeId>>,
-    /// The urgent and deferred groups that had no copier at the last look.
+    /// The urgent groups that had no copier at the last look.
     unclaimed: RefCell<VecDeque<NodeId>>,
     work_added: Notify,
     started_at: Timestamp,
@@ -136,7 +134,6 @@ impl Transfers {
             incomplete: RefCell::new((0..transfers.len()).collect()),
             requested_groups: RefCell::default(),
             urgent: RefCell::default(),
-            deferred: RefCell::default(),
             unclaimed: RefCell::default(),
             work_added: Notify::default(),
             started_at: lease.fabric.get_time(),
@@ -233,13 +230,14 @@ impl Transfers {
         self.completed.wait_until(|| self.is_writable(node)).await;
     }
 
-    /// As [`Self::wait_until_writable`], but queues the group behind those of all writers, including later ones.
-    pub(super) async fn wait_for_deferred_copy(&self, node: NodeId) {
+    /// Reads whether the group of `node`, whose shard is being re-replicated, is on its backup.
+    pub(super) async fn check_copied(&self, node: NodeId) -> Result<bool, JoinError> {
         let table = node.get_table();
-        if self.can_request_group(table) && self.deferred.borrow_mut().insert(table) {
-            self.work_added.notify_all();
+        let is_copied = self.get_urgent_group(table).check_complete().await?;
+        if is_copied {
+            self.mark_group_copied(table);
         }
-        self.completed.wait_until(|| self.is_writable(node)).await;
+        Ok(is_copied)
     }
 
     fn can_request_group(&self, table: NodeId) -> bool {
@@ -299,17 +297,9 @@ impl Transfers {
         let fabric = &self.lease.fabric;
         loop {
             self.urgent.borrow_mut().retain(|&table| !self.is_writable(table));
-            self.deferred.borrow_mut().retain(|&table| {
-                !self.is_writable(table) && !self.requested_groups.borrow().contains_key(&table)
-            });
-            let has_work =
-                || !self.urgent.borrow().is_empty() || !self.deferred.borrow().is_empty();
-            self.work_added.wait_until(has_work).await;
-            let tables: Vec<_> = (self.urgent.borrow().iter())
-                .chain(self.deferred.borrow().iter())
-                .copied()
-                .take(MAX_WATCHED_GROUPS)
-                .collect();
+            self.work_added.wait_until(|| !self.urgent.borrow().is_empty()).await;
+            let tables: Vec<_> =
+                self.urgent.borrow().iter().copied().take(MAX_WATCHED_GROUPS).collect();
             let read_state =
                 async |table: &NodeId| self.get_urgent_group(*table).read_state().await;
             let states = try_join_all(tables.iter().map(read_state)).await?;

@@ -6,8 +6,8 @@
 //!
 //! - A writer marks the backup ahead of each commit, and removes the mark some time after the primary has
 //!   acknowledged that commit. So a promoted backup has a mark where the former primary may be behind.
-//! - A former backup may be ahead where the primary has the lock of an ended lease. The rollback waits for the
-//!   copy of the group. If the shard has no new backup, a mark replaces the lock.
+//! - A former backup may be ahead where the primary has the lock of an ended lease. The recovery of that lease
+//!   replaces the lock with a mark. A writer that takes the lock over first waits for the copy of the group.
 //!
 //! A read or a lock attempt that finds a mark waits for the copy of its group, which removes the mark. A shard
 //! without a backup gets no copy in this session. Its marked nodes are *unresolved*: they read as no bytes and
@@ -156,10 +156,44 @@ impl Session {
         may_have_commit.then_some(holder.0 | MARK_BITS)
     }
 
+    /// Replaces `lock_word`, which the fenced lease `holder` has left on `node`, if a rollback would have to wait for the
+    /// copy of the group. Returns `false` if it would not.
+    ///
+    /// The group is incomplete after the fence, so `holder` has not written the new backup, and the copy is the rollback.
+    pub(crate) async fn replace_uncopied_lock(
+        &self,
+        node: NodeId,
+        holder: LeaseId,
+        lock_word: u64,
+    ) -> bool {
+        if !self.needs_copy_before_rollback(node) || self.check_copied(node).await {
+            return false;
+        }
+        if !self.supervisor.may_have_interrupted_commit(node, holder) {
+            wait_for_reply(self.swap_lock_word(node, lock_word, 0)).await;
+            return true;
+        }
+        self.fabric.count_event("rollback_deferred");
+        let mark = holder.0 | MARK_BITS;
+        wait_for_reply(self.swap_lock_word(node, lock_word, mark)).await;
+        // The last copier of the shard may have removed the marks meanwhile.
+        if self.check_copied(node).await {
+            self.swap_lock_word(node, mark, 0);
+        }
+        true
+    }
+
+    async fn check_copied(&self, node: NodeId) -> bool {
+        match self.supervisor.check_copied(node).await {
+            Ok(is_copied) => is_copied,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
     /// Removes the mark that has replaced a lock of `previous_lease`, the last one of this worker, unless that
     /// lease had an unacknowledged commit to `node`. No other worker knows that.
     pub(crate) fn remove_needless_mark(&self, node: NodeId, previous_lease: LeaseId) {
-        if !self.has_backup(node)
+        if !self.supervisor.is_writable(node)
             && !self.supervisor.may_have_interrupted_commit(node, previous_lease)
         {
             self.swap_lock_word(node, previous_lease.0 | MARK_BITS, 0);

@@ -16,7 +16,7 @@ use farleaf_membership::{RELEASE_DELAY, SlotUsage, get_worker_tag};
 use futures::future::{LocalBoxFuture, join, join_all};
 use futures::{StreamExt, stream};
 
-use crate::layout::lock_word::{ROLLBACK_BIT, get_lock_holder};
+use crate::layout::lock_word::{CACHED_BIT, ROLLBACK_BIT, get_lock_holder};
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use crate::lock_list::Record;
 use crate::scratch::RecoveryStage;
@@ -140,7 +140,7 @@ impl Session {
         }
         let has_rolled_back = self.roll_back_lease(id).await;
         self.spawner.spawn(self.clone().release_if_slots_run_out(id, release_at));
-        if !self.has_all_backups() && self.supervisor.is_previous_lease(id) {
+        if !self.is_fully_writable() && self.supervisor.is_previous_lease(id) {
             let (_, records) = self.read_lock_lists(id).await;
             list_locked_nodes(&records).for_each(|node| self.remove_needless_mark(node, id));
         }
@@ -233,9 +233,7 @@ impl Session {
         let is_needed = !self.check_stage(id, RecoveryStage::RolledBack).await;
         if is_needed {
             let (slots, records) = self.read_lock_lists(id).await;
-            let mut nodes = self.free_idle_locks(list_locked_nodes(&records).collect(), id).await;
-            // Nodes that wait for a copy would otherwise use up the concurrency limit.
-            nodes.sort_by_cached_key(|&node| self.needs_copy_before_rollback(node));
+            let nodes = self.free_idle_locks(list_locked_nodes(&records).collect(), id).await;
             let concurrency = MIN_ROLLBACK_CONCURRENCY.max(self.get_lock_budget() / 4);
             stream::iter(nodes)
                 .for_each_concurrent(concurrency, |node| self.free_lock(node, id))
@@ -389,10 +387,7 @@ impl Session {
                 let Err(_) = self.supervisor.free_moving_lock(node, word).await else { return };
                 return std::future::pending().await;
             }
-            // The lock is not held during this wait, so a writer can take it over and have its group copied first.
-            if self.needs_copy_before_rollback(node) {
-                self.fabric.count_event("rollback_deferred");
-                self.supervisor.wait_for_deferred_copy(node).await;
+            if word & !CACHED_BIT == id.0 && self.replace_uncopied_lock(node, id, word).await {
                 continue;
             }
             if let Ok(lock) = self.try_lock(node, 0).await.lock {

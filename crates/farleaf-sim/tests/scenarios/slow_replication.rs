@@ -62,7 +62,7 @@ fn crash_server_and_holder() -> DoubleCrash {
 fn a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks() {
     let DoubleCrash { mut cluster, survivor, .. } = crash_server_and_holder();
     cluster.run_for(Duration::from_millis(300));
-    assert!(cluster.network.list_lock_words().len() > 20);
+    assert!(cluster.network.get_event_count("rollback_deferred") > 20);
     // The ended lease has written each of these keys.
     for index in (0..20).rev().map(|step| step * 4350) {
         let write_time = measure_write_time(&mut cluster, survivor, index);
@@ -77,13 +77,11 @@ fn a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks() {
 
 /// See journal/bug-stale-locks-await-copies.md.
 #[test]
-#[should_panic(expected = "known issue: lock words stay until their groups are copied")]
 fn no_lock_word_names_an_ended_lease_after_2_s_of_a_re_replication() {
     let DoubleCrash { mut cluster, ended_lease, .. } = crash_server_and_holder();
     cluster.run_for(Duration::from_secs(2));
     assert!(cluster.network.get_event_count("rollback_deferred") > 0);
-    let lock_count = count_locks(&cluster, ended_lease);
-    assert_eq!(lock_count, 0, "known issue: lock words stay until their groups are copied");
+    assert_eq!(count_locks(&cluster, ended_lease), 0);
 }
 
 /// Kills one of four memory servers beside `fast_count` fast workers and eight slow ones. Returns the number
