@@ -48,6 +48,6 @@ On real processes, that test lost a zone with links of 150 Mbit/s, so that the p
 ## Open
 
 The remaining losses above are bursts that occupy the link of a server for a second at once. The simulator queues both directions of all connections in one unbounded queue, so the server then hears from nobody.
-A [stall of all memory servers](bug-stall-ends-sessions.md) still ends every session.
+`a_burst_on_the_link_of_a_server_ends_no_session` is the expected failure.
 
 **Tests.** `full_links.rs`, the heartbeats in `link.rs` and `confirmation.rs` of `farleaf-fabric`, and `a_frame_that_arrives_slowly_keeps_its_lease_and_gets_notices` and `heartbeats_keep_a_lease_while_unsent_replies_block_its_frames` on real sockets.

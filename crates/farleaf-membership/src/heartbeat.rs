@@ -1,5 +1,6 @@
 //! Renews a lease on one member and detects its silence.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,17 +14,19 @@ use super::error::SessionEnd;
 pub(super) const TICK: Duration = Duration::from_millis(100);
 /// The links without traffic get their heartbeats together, on one of this many ticks.
 const TICKS_PER_HEARTBEAT: u32 = 2;
-const MIN_SILENCE: Duration = Duration::from_millis(500);
+/// A link without traffic has a reply within this time.
+pub(super) const MAX_IDLE_TIME: Duration = TICK.saturating_mul(TICKS_PER_HEARTBEAT);
+pub(super) const MIN_SILENCE: Duration = Duration::from_millis(500);
 const MIN_SILENT_ROUND_TRIPS: u32 = 20;
 /// An overloaded server answers ever later before it seems silent, so recent delays lengthen the timeout.
 const MIN_SILENT_PEAKS: u32 = 3;
 /// A longer round trip is probably a pause of this worker.
 const MAX_COUNTED_PEAK: Duration = Duration::from_secs(1);
-/// A running worker ends its session within this time of losing a member. The suspicion and the vote
+/// A running worker ends or suspends its session within this time of losing a member. The suspicion and the vote
 /// take one and a half silence timeouts.
 pub(super) const SESSION_END_TIME: Duration = MAX_COUNTED_PEAK.saturating_mul(2 * MIN_SILENT_PEAKS);
-/// The requests of a worker that receives no replies still renew its lease, so only the worker can
-/// end it. That must happen within the 2 s bound on locks, so this timeout does not grow.
+/// The requests of a worker that receives no replies still renew its lease, so the worker must
+/// stop them. That must happen within the 2 s bound on locks, so this timeout does not grow.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns how long a member must be silent to be suspected.
@@ -78,24 +81,28 @@ pub(super) async fn monitor_link(
     }
 }
 
+pub(super) fn count_link_bytes(links: &[Rc<Link>]) -> u64 {
+    links.iter().map(|link| link.get_byte_count()).sum()
+}
+
 /// Returns when none of `links`, which carry heartbeats, has had a reply for [`ISOLATION_TIMEOUT`]
-/// of this worker's running time.
+/// of this worker's running time. `duration` has that time meanwhile.
 pub(super) async fn wait_for_isolation(
     fabric: &Fabric,
     lease: LeaseId,
     links: &[Rc<Link>],
+    duration: &Cell<Duration>,
 ) -> SessionEnd {
-    let count_bytes = || links.iter().map(|link| link.get_byte_count()).sum::<u64>();
-    let mut duration = Duration::ZERO;
-    while duration < ISOLATION_TIMEOUT {
-        let earlier_count = count_bytes();
+    while duration.get() < ISOLATION_TIMEOUT {
+        let earlier_count = count_link_bytes(links);
         wait_for_tick(fabric, lease).await;
         // The links to a suspected failure domain have no monitor.
         links.iter().for_each(|link| link.renew_lease());
-        duration = if count_bytes() > earlier_count { Duration::ZERO } else { duration + TICK };
+        let has_progress = count_link_bytes(links) > earlier_count;
+        duration.update(|it| if has_progress { Duration::ZERO } else { it + TICK });
     }
     fabric.count_event("worker_isolated");
-    SessionEnd::Silent { address: links[0].get_address().to_owned(), duration }
+    SessionEnd::Silent { address: links[0].get_address().to_owned(), duration: duration.get() }
 }
 
 /// Returns at the first tick by which the server of `link` has made progress.
@@ -134,9 +141,10 @@ async fn wait_for_silence(
         quiet_tick_count += 1;
         silence += TICK * u32::from(is_awaited);
         let tick_number = get_shifted_time(fabric, lease) / TICK.as_nanos() as u64;
-        if tick_number.is_multiple_of(TICKS_PER_HEARTBEAT.into())
-            || quiet_tick_count >= TICKS_PER_HEARTBEAT
-        {
+        let is_due = tick_number.is_multiple_of(TICKS_PER_HEARTBEAT.into())
+            || quiet_tick_count >= TICKS_PER_HEARTBEAT;
+        // As in `renew_lease`: if only the replies are cut off, a later ping would keep the locks for over 2 s.
+        if is_due && silence < MIN_SILENCE {
             link.ping();
         }
     }

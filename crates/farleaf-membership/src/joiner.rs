@@ -149,7 +149,7 @@ impl Joiner {
             let error = match run_attempt().await {
                 Ok(lease) => {
                     tracing::debug!(epoch = lease.configuration.epoch.0, "joined the pool");
-                    self.last_error.take();
+                    self.clear_last_error();
                     self.clear_suspects();
                     return lease;
                 }
@@ -193,6 +193,10 @@ impl Joiner {
             tracing::error!("{error}");
         }
         self.last_error.replace(Some(error));
+    }
+
+    pub(super) fn clear_last_error(&self) {
+        self.last_error.take();
     }
 
     async fn run_attempt(&self, mode: Mode) -> Result<Rc<Lease>, JoinError> {
@@ -395,7 +399,7 @@ impl Joiner {
     }
 
     /// Returns the servers that answer promptly, at least one.
-    async fn survey_servers(&self) -> Result<Vec<Contact>, JoinError> {
+    pub(super) async fn survey_servers(&self) -> Result<Vec<Contact>, JoinError> {
         let known = self.configuration.borrow().clone();
         let members = known.iter().flat_map(|configuration| &configuration.members);
         let mut addresses: Vec<&str> = members.map(|member| member.address.as_str()).collect();

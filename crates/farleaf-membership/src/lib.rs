@@ -44,6 +44,7 @@ mod starts;
 mod status;
 mod successors;
 mod supervisor;
+mod suspension;
 mod suspicion;
 mod transfers;
 mod unrevoked;

@@ -15,12 +15,14 @@ use super::copy::Mirror;
 use super::error::{JoinError, SessionEnd};
 use super::joiner::Joiner;
 use super::lease::Lease;
+use super::suspension::Suspension;
 use super::upkeep::Upkeep;
 
 /// Keeps a lease alive, and does its share of re-replication and reconfiguration.
 pub struct Supervisor {
     joiner: Rc<Joiner>,
     upkeep: Upkeep,
+    suspension: Suspension,
     commit_log: Rc<CommitLog>,
     /// The previous lease of this worker, and the nodes of its unacknowledged commits.
     interrupted_nodes: Option<(LeaseId, BTreeSet<NodeId>)>,
@@ -33,15 +35,38 @@ impl Supervisor {
         let previous_log = joiner.commit_log.replace(Some(commit_log.clone()));
         let interrupted_nodes = previous_log.as_deref().map(CommitLog::list_interrupted_nodes);
         previous_log.inspect(|log| log.remove_marks_under(&lease));
-        let upkeep = Upkeep::new(lease);
-        Rc::new(Self { joiner, upkeep, commit_log, interrupted_nodes })
+        let (upkeep, suspension) = (Upkeep::new(lease), Suspension::default());
+        Rc::new(Self { joiner, upkeep, suspension, commit_log, interrupted_nodes })
     }
 
     /// Sends heartbeats, copies shards, admits returning servers and moves replicas,
     /// until the session must end. It closes no link.
     pub async fn run(self: Rc<Self>) -> SessionEnd {
+        self.run_upkeep(None).await
+    }
+
+    /// As [`Supervisor::run`], but the silence of all members only suspends the session. While
+    /// [`Supervisor::is_suspended`] holds, the caller must poll nothing of it but [`Supervisor::resume_session`].
+    pub async fn run_with_suspensions(self: Rc<Self>) -> SessionEnd {
+        self.run_upkeep(Some(&self.suspension)).await
+    }
+
+    async fn run_upkeep(&self, suspension: Option<&Suspension>) -> SessionEnd {
         let log_upkeep = self.commit_log.remove_marks_periodically().map(|never| match never {});
-        select(pin!(self.upkeep.run(&self.joiner)), pin!(log_upkeep)).await.factor_first().0
+        let upkeep = self.upkeep.run(&self.joiner, suspension);
+        select(pin!(upkeep), pin!(log_upkeep)).await.factor_first().0
+    }
+
+    /// Returns whether the session awaits [`Supervisor::resume_session`].
+    #[inline]
+    pub fn is_suspended(&self) -> bool {
+        self.suspension.is_active()
+    }
+
+    /// Ends the suspension once every member has confirmed the lease. It fails if the session must end instead.
+    pub async fn resume_session(self: Rc<Self>) -> Result<(), SessionEnd> {
+        let result = self.suspension.resume_session(&self.upkeep.lease, &self.joiner).await;
+        result.inspect_err(|end| self.upkeep.record_silence(&self.joiner, end))
     }
 
     /// Copies the groups that local tasks wait for, in place of [`Supervisor::run`]. It returns if a link fails.

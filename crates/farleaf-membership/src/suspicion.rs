@@ -4,8 +4,10 @@
 //! new connection, the shards of the other members stay available until the epoch rises, and a
 //! false alarm costs no session.
 
+use std::cell::Cell;
 use std::future::pending;
 use std::pin::pin;
+use std::time::Duration;
 
 use farleaf_fabric::{Link, LinkError};
 use futures::FutureExt;
@@ -14,12 +16,14 @@ use futures::future::{Either, LocalBoxFuture, Shared, join_all, select, select_a
 use super::contact::Contact;
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::{
-    TICK, get_silence_timeout, sleep_in_steps, wait_for_isolation, wait_for_progress,
+    MAX_IDLE_TIME, MIN_SILENCE, TICK, get_silence_timeout, sleep_in_steps, wait_for_isolation,
+    wait_for_progress,
 };
 use super::joiner::Joiner;
 use super::joiner::search::Replies;
 use super::lease::{Lease, PartialLease};
 use super::report::Vote;
+use super::suspension::Suspension;
 
 /// A vote gets half of the silence timeout and this many round trips. Then the fault is probably
 /// this worker's link, and the other workers need its locks.
@@ -34,20 +38,49 @@ enum Verdict {
 }
 
 /// Sends the heartbeats of `lease`, votes against lost members, and returns when the lease must
-/// end. It leaves the suspects with `joiner`.
-pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEnd {
-    let isolation = pin!(wait_for_isolation(&lease.fabric, lease.id, &lease.links));
-    match select(pin!(resolve_alarms(lease, joiner)), isolation).await {
-        Either::Left((end, _)) => end,
-        Either::Right((end, _)) => {
-            joiner.clear_suspects();
-            end
-        }
+/// end. It leaves the suspects with `joiner`. With `suspension`, the silence of all members suspends the session instead.
+pub(super) async fn monitor_members(
+    lease: &Lease,
+    joiner: &Joiner,
+    suspension: Option<&Suspension>,
+) -> SessionEnd {
+    loop {
+        let isolation_time = Cell::default();
+        let isolation = wait_for_isolation(&lease.fabric, lease.id, &lease.links, &isolation_time);
+        let end =
+            match select(pin!(resolve_alarms(lease, joiner, &isolation_time)), pin!(isolation))
+                .await
+            {
+                Either::Left((end, _)) => end,
+                Either::Right((end, _)) => {
+                    joiner.clear_suspects();
+                    end
+                }
+            };
+        let is_isolated = isolation_time.get() > MAX_IDLE_TIME
+            && lease.links.iter().all(|link| link.get_error().is_none());
+        let Some(suspension) = suspension.filter(|_| is_isolated) else { return end };
+        lease.fabric.count_event("session_suspended");
+        tracing::warn!(
+            lease = lease.id.0,
+            "the session is suspended until the members reply: {end}"
+        );
+        joiner.clear_suspects();
+        joiner.close_spare_links();
+        suspension.suspend_session(end).await;
+        tracing::info!(lease = lease.id.0, "the session has resumed");
+        // The silence may have interrupted a vote.
+        joiner.veto.post_vetoes(lease);
     }
 }
 
-/// Reaches a verdict on each member that fails or falls silent, until one of them ends the lease.
-async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
+/// Reaches a verdict on each member that fails or falls silent, until one of them ends the lease. No member has replied
+/// for `isolation_time`.
+async fn resolve_alarms(
+    lease: &Lease,
+    joiner: &Joiner,
+    isolation_time: &Cell<Duration>,
+) -> SessionEnd {
     if lease.configuration.list_evictable_with(0).len() == lease.links.len() {
         // No other failure domain could hold a vote.
         return lease.to_partial().monitor_links(|| get_silence_timeout(&lease.fabric)).await;
@@ -56,6 +89,11 @@ async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
     let get_alarm_timeout = || (get_silence_timeout(&lease.fabric) - TICK) / 2;
     loop {
         let alarm = lease.to_partial().monitor_links(get_alarm_timeout).await;
+        if matches!(alarm, SessionEnd::Silent { .. }) && isolation_time.get() >= MIN_SILENCE {
+            // The heartbeats have stopped, and the frames of an examination would renew the lease.
+            lease.fabric.count_event("worker_isolated");
+            return alarm;
+        }
         joiner.record_session_end(&alarm);
         let find_suspect = |end: &SessionEnd| lease.find_link(end.get_suspect()?);
         let Some(suspect) = find_suspect(&alarm) else { return alarm };

@@ -26,6 +26,7 @@ use super::metadata::ACCEPTOR_WORD;
 use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
 use super::slowness::{check_slow_candidate, watch_for_slow_members};
+use super::suspension::Suspension;
 use super::suspicion::monitor_members;
 use super::transfers::Transfers;
 use super::veto::check_vetoed;
@@ -57,7 +58,7 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_READINESS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Upkeep {
-    lease: Rc<Lease>,
+    pub(super) lease: Rc<Lease>,
     has_moves: bool,
     started_at: Timestamp,
     pub(super) transfers: Transfers,
@@ -88,7 +89,7 @@ impl Upkeep {
     }
 
     /// Works until the lease must end, and leaves the reason with `joiner`.
-    pub(super) async fn run(&self, joiner: &Joiner) -> SessionEnd {
+    pub(super) async fn run(&self, joiner: &Joiner, suspension: Option<&Suspension>) -> SessionEnd {
         let work = async {
             let upkeep = try_join5(
                 self.transfers.run_urgent_copies(),
@@ -113,24 +114,30 @@ impl Upkeep {
                 .is_none_or(|member| !has_announced_stop(&self.lease.links[member])),
             None => self.is_steady(),
         };
-        let end = match select(pin!(monitor_members(&self.lease, joiner)), pin!(work)).await {
+        let monitor = monitor_members(&self.lease, joiner, suspension);
+        let end = match select(pin!(monitor), pin!(work)).await {
             Either::Left((end, _)) if is_failure(&end) => end,
             _ => SessionEnd::Reconfiguration,
         };
-        if let SessionEnd::Silent { address, .. } = &end
+        self.record_silence(joiner, &end);
+        end
+    }
+
+    /// Makes the next lease send a large frame to the failure domain of a member whose silence has caused `end`.
+    pub(super) fn record_silence(&self, joiner: &Joiner, end: &SessionEnd) {
+        if let SessionEnd::Silent { address, .. } = end
             && let Some(member) = self.lease.find_link(address)
         {
             let members = self.lease.configuration.list_domain_members(member).into_iter();
             let addresses = members.map(|it| self.lease.links[it].get_address().to_owned());
             joiner.silent_addresses.replace(addresses.collect());
         }
-        end
     }
 
     /// Works until the lease ends, and then gives it up. It must be provisional.
     pub(super) async fn run_and_close(&self, joiner: &Joiner) {
         self.drain.report_drained();
-        self.run(joiner).await;
+        self.run(joiner, None).await;
         self.lease.links.iter().for_each(|link| link.close());
     }
 

@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::pin::{Pin, pin};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ use crate::pending::{DetachedLookup, Lane, PendingTable};
 use crate::queues::{RequestQueues, rotate_items};
 use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
-use crate::routes::fences::send_fences;
+use crate::routes::fences::{FenceSender, send_fences};
 use crate::statistics::Statistics;
 
 /// An engine that defers reads answers about this many at a time.
@@ -40,7 +40,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// What an [`Engine`] is doing.
 #[derive(Clone, Debug)]
 pub enum EngineState {
-    /// It has no lease. Requests wait for one until they time out.
+    /// It has no lease, or no member replies. Requests wait until they time out.
     Joining {
         /// Why the last attempt failed.
         last_error: Option<JoinError>,
@@ -64,6 +64,9 @@ struct RunningSession {
     /// Completes when the session must end.
     end: LocalBoxFuture<'static, ()>,
     control: Rc<SessionControl>,
+    /// While the session is suspended, only this future is polled.
+    resumption: Option<LocalBoxFuture<'static, Result<(), SessionEnd>>>,
+    fence_senders: RefCell<Vec<Weak<FenceSender>>>,
 }
 
 #[derive(Default)]
@@ -80,6 +83,13 @@ struct SessionControl {
 }
 
 impl RunningSession {
+    /// Stops the polls of the tasks until the members reply. The timeouts of the listings of fences stop too.
+    #[cold]
+    fn suspend_tasks(&mut self) {
+        self.resumption = Some(self.supervisor.clone().resume_session().boxed_local());
+        self.fence_senders.take().iter().filter_map(Weak::upgrade).for_each(|it| _ = it.take());
+    }
+
     /// Starts the requests of `waiting` and `lookups` for which there is room, the oldest reads first.
     fn admit_requests(&self, waiting: &mut RequestQueues, lookups: &mut VecDeque<DetachedLookup>) {
         let pending = &self.layers.worker.pending;
@@ -298,11 +308,15 @@ impl Engine {
         sender: oneshot::Sender<Vec<Bytes>>,
     ) {
         // The parts of an invalid range would be valid, and could take effect before its refusal.
-        if let Phase::Running(RunningSession { layers, .. }) = &self.phase
+        if let Phase::Running(RunningSession { layers, resumption: None, fence_senders, .. }) =
+            &self.phase
             && !self.is_full()
             && range.validate().is_ok()
             && let Some(span) = range.to_span()
         {
+            let sender = Rc::new(Cell::new(Some(sender)));
+            fence_senders.borrow_mut().retain(|it| it.strong_count() > 0);
+            fence_senders.borrow_mut().push(Rc::downgrade(&sender));
             let (listing, reference) = (
                 send_fences(layers.routes.clone(), span, is_reverse, sender),
                 self.fence_tasks.clone(),
@@ -433,6 +447,19 @@ impl Engine {
                 let lease = ready!(lease);
                 self.phase = Phase::Running(self.start_session(lease));
             }
+            Phase::Running(RunningSession { resumption: Some(_), .. }) if is_finished => {
+                self.end_session();
+            }
+            Phase::Running(RunningSession { resumption: slot @ Some(_), lease, .. }) => {
+                let resumption = slot.as_mut().expect("the pattern has matched");
+                match ready!(resumption.poll_unpin(context)) {
+                    Ok(()) => *slot = None,
+                    Err(end) => {
+                        report_failure(lease, &end);
+                        self.end_session();
+                    }
+                }
+            }
             Phase::Running(session) => {
                 let (layers, pending) = (&session.layers, &self.worker.pending);
                 let is_deferred = layers.reader.poll_reads(context, self.max_result_count);
@@ -463,15 +490,25 @@ impl Engine {
                     // The task that sends the heartbeats may wait behind many more slices.
                     session.lease.links.iter().for_each(|link| _ = link.ping());
                 }
+                if end.is_pending() && session.supervisor.is_suspended() {
+                    session.suspend_tasks();
+                    self.deferred_reads = None;
+                    return Poll::Ready(());
+                }
                 ready!(end);
-                self.is_superseded = session.control.is_superseded.get();
-                self.attach_lookups(|_| true);
-                self.phase = start_joining(&self.joiner, &self.worker);
-                self.waiting.replace_requests(self.worker.pending.reset_running());
-                self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
+                self.end_session();
             }
         }
         Poll::Ready(())
+    }
+
+    fn end_session(&mut self) {
+        self.is_superseded =
+            matches!(&self.phase, Phase::Running(session) if session.control.is_superseded.get());
+        self.attach_lookups(|_| true);
+        self.phase = start_joining(&self.joiner, &self.worker);
+        self.waiting.replace_requests(self.worker.pending.reset_running());
+        self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
     }
 
     fn start_session(&mut self, lease: Rc<Lease>) -> RunningSession {
@@ -525,6 +562,8 @@ impl Engine {
             tasks,
             end: receiver.map(|_| ()).boxed_local(),
             control,
+            resumption: None,
+            fence_senders: RefCell::default(),
         }
     }
 
@@ -568,7 +607,9 @@ impl Engine {
     /// Returns what the engine is doing.
     pub fn get_state(&self) -> EngineState {
         match &self.phase {
-            Phase::Joining(_) => EngineState::Joining { last_error: self.joiner.get_last_error() },
+            Phase::Joining(_) | Phase::Running(RunningSession { resumption: Some(_), .. }) => {
+                EngineState::Joining { last_error: self.joiner.get_last_error() }
+            }
             Phase::Running(RunningSession { lease, .. }) => {
                 EngineState::Ready { epoch: lease.configuration.epoch, lease: lease.id }
             }
@@ -636,17 +677,19 @@ async fn supervise_session(
         layers.fabric.run_with_timeout(CLOSE_TIMEOUT, layers.close()).await
     };
     let (close, abort) = (pin!(close), pin!(layers.wait_until_aborted()));
-    let supervision = pin!(supervisor.run());
+    let supervision = pin!(supervisor.run_with_suspensions());
     match select(select(close, abort), supervision).await {
         // The first member that revokes the lease rejects further frames. `supervision` would take that
         // for a failure, and end the session before the other members have released the lease.
         Either::Left((Either::Left((Some(true), _)), _)) => lease.release().await,
         Either::Left((Either::Left((None, _)), _)) => layers.fabric.count_event("close_timed_out"),
         Either::Right((SessionEnd::Reconfiguration, _)) => control.is_superseded.set(true),
-        Either::Right((end, _)) if !layers.is_closing.get() => {
-            layers.fabric.count_event("session_failed");
-            tracing::warn!(lease = lease.id.0, "the session has ended: {end}");
-        }
+        Either::Right((end, _)) if !layers.is_closing.get() => report_failure(&lease, &end),
         _ => {}
     }
+}
+
+fn report_failure(lease: &Lease, end: &SessionEnd) {
+    lease.fabric.count_event("session_failed");
+    tracing::warn!(lease = lease.id.0, "the session has ended: {end}");
 }

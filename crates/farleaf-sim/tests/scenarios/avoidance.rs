@@ -316,6 +316,48 @@ fn a_forced_recovery_outlasts_the_sessions_on_the_missing_members() {
     }
 }
 
+/// Stalls the `missing` members, and cuts a worker off from the others. Forces a recovery, overwrites keys, and ends the
+/// stall. Returns the number of overwritten values that the worker reads.
+fn count_stale_values_after_stall(missing: [ServerId; 2], bug: Option<SeededBug>) -> usize {
+    let (mut cluster, stale) = create_loaded_pool(0, bug);
+    let mut survivors = cluster.get_servers();
+    survivors.retain(|server| !missing.contains(server));
+    cluster.engine_options.memory_servers = survivors.iter().map(|it| it.get_address()).collect();
+    let cuts = create_cuts(stale, &survivors);
+    let keys = list_readable_keys(&mut cluster, stale, &cuts);
+    cuts.into_iter().for_each(|cut| cluster.network.add_cut(cut));
+    missing.iter().for_each(|&server| cluster.network.set_server_paused(server, true));
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.run_task(async move |fabric| {
+        let options = RecoveryOptions { force: true, accept_loss: true };
+        recover_pool(&fabric, &addresses, options).await.unwrap();
+        recover_pool(&fabric, &addresses, options).await.unwrap();
+    });
+    assert_eq!(cluster.network.get_event_count("session_suspended"), 1);
+
+    let writer = cluster.connect_worker();
+    let tags = Vec::from_iter(keys.iter().map(|it| cluster.submit(writer, create_put(it, b"new"))));
+    cluster.run_for(100 * MILLISECOND);
+    let mut lookups = Vec::new();
+    for (key, tag) in keys.into_iter().zip(tags) {
+        if !cluster.is_pending(tag) && cluster.wait_for_completion(tag).result.is_ok() {
+            lookups.push((key.clone(), cluster.submit(stale, create_get(&key))));
+        }
+    }
+    create_cuts(writer, &missing).into_iter().for_each(|cut| cluster.network.add_cut(cut));
+    missing.iter().for_each(|&server| cluster.network.set_server_paused(server, false));
+    find_keys(&mut cluster, lookups, b"old").len()
+}
+
+#[test]
+fn a_suspended_session_does_not_resume_on_members_that_a_recovery_has_given_up() {
+    let count_all = |bug| {
+        [[0, 2], [0, 3], [2, 3]].map(|it| count_stale_values_after_stall(it.map(ServerId), bug))
+    };
+    assert_eq!(count_all(None), [0; 3]);
+    assert_ne!(count_all(Some(SeededBug("resume-at-first-reply"))), [0; 3]);
+}
+
 #[test]
 fn the_reads_of_a_group_that_takes_writes_are_seldom_repeated() {
     let (mut cluster, reader) = start_reader(0, None);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, HostId};
+use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, HostId, ServerId};
 use farleaf_tree::{Bytes, Condition, Entries, KeyRange, Request, Write};
 
 use crate::support::{create_options, execute_all, get_value};
@@ -246,19 +246,29 @@ fn a_write_that_times_out_in_an_overload_does_not_overwrite_a_later_write() {
     assert!(rewritten_count > 0);
 }
 
+/// The cut suspends the session of the sender. Its writes fail only if they time out, or if that session ends.
 #[test]
 fn a_write_whose_request_is_held_for_800_ms_does_not_overwrite_a_later_write() {
-    let mut rewritten_count = 0;
-    for seed in 0..12 {
-        let mut race = Race::start(seed, |_| {});
+    let hold_requests = |seed, timeout: Option<Duration>, ends_session: bool| {
+        let mut race = Race::start(seed, |options| {
+            options.engine.timeout = timeout.unwrap_or(options.engine.timeout);
+        });
         let cut =
             Cut { host: Some(race.sender), server: None, direction: Some(Direction::Requests) };
         race.cluster.network.add_cut(cut);
-        race.run_for(Duration::from_millis(800));
+        race.run_for(Duration::from_millis(700));
+        if ends_session {
+            race.cluster.network.reset_connections(race.sender, ServerId(seed as usize % 4));
+        }
+        race.run_for(Duration::from_millis(100));
         race.cluster.network.heal_cut(cut);
-        rewritten_count += race.finish(Duration::from_secs(2));
-    }
-    assert!(rewritten_count > 0);
+        race.finish(Duration::from_secs(2))
+    };
+    // A write in flight gets a second timeout.
+    let timeout = Some(Duration::from_millis(375));
+    assert!((0..12).map(|seed| hold_requests(seed, None, true)).sum::<usize>() > 0);
+    assert!((0..6).map(|seed| hold_requests(seed, timeout, false)).sum::<usize>() > 0);
+    (0..12).for_each(|seed| _ = hold_requests(seed, None, false));
 }
 
 #[test]

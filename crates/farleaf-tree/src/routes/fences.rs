@@ -1,5 +1,6 @@
 //! Fences at which a caller can cut a long range into parts of similar size.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -9,19 +10,22 @@ use super::Routes;
 use crate::key::Probe;
 use crate::request::{Bytes, Span};
 
+/// The sender of a listing. The engine takes it if it stops running the task of that listing.
+pub(crate) type FenceSender = Cell<Option<oneshot::Sender<Vec<Bytes>>>>;
+
 /// Sends the first fences inside `span` that separate two parents of leaves, or drops `sender` at the timeout.
 pub(crate) async fn send_fences(
     routes: Rc<Routes>,
     span: Span,
     is_reverse: bool,
-    sender: oneshot::Sender<Vec<Bytes>>,
+    sender: Rc<FenceSender>,
 ) {
     let mut listing = pin!(list_fences(&routes, 2, &span, is_reverse));
     match routes.fabric.run_with_timeout(routes.worker.options.timeout, &mut listing).await {
-        Some(fences) => _ = sender.send(fences.unwrap_or_default()),
+        Some(fences) => _ = sender.take().map(|it| it.send(fences.unwrap_or_default())),
         // A descent may be repairing a node, and a commit must not be cancelled.
         None => {
-            drop(sender);
+            sender.take();
             listing.await;
         }
     }
