@@ -7,11 +7,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use futures::future::{Either, select};
+use futures::future::{Either, join, join_all, select};
 
 use super::change::{Change, encode_member_mask};
-use super::configuration::{Purpose, Transfer};
-use super::contact::sleep_randomly;
+use super::configuration::{Member, Purpose, Transfer};
+use super::contact::{Contact, sleep_randomly};
 use super::error::{ChangeError, JoinError};
 use super::heartbeat::get_silence_timeout;
 use super::joiner::Joiner;
@@ -107,8 +107,10 @@ impl PartialLease {
         was_unverified: bool,
         error: JoinError,
     ) -> Result<JoinError, JoinError> {
-        match self.prepare_eviction(&error).await {
-            Ok(_) if was_unverified && !error.is_old_image() => {
+        let (change, has_returned) =
+            join(self.prepare_eviction(&error), self.check_returned(joiner, &error)).await;
+        match change {
+            Ok(_) if has_returned || was_unverified && !error.is_old_image() => {
                 joiner.clear_suspects();
                 Err(JoinError::Reconfiguring)
             }
@@ -122,6 +124,28 @@ impl PartialLease {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns whether a missing member answers a new connection in this epoch. The failed connection of `error` is as old
+    /// as the vote. A silent member needs no probe, since its reply would cancel the vote.
+    async fn check_returned(&self, joiner: &Joiner, error: &JoinError) -> bool {
+        let Self { fabric, configuration, .. } = self;
+        if !matches!(error, JoinError::Unreachable { .. })
+            || error.is_silence()
+            || fabric.has_bug(SeededBug("evict-verifying-member"))
+        {
+            return false;
+        }
+        let timeout = RANK_DELAY + RANK_ROUND_TRIPS * fabric.get_round_trip();
+        let probe = async |index: usize| {
+            let Member { address, incarnation, .. } = &configuration.members[index];
+            let contact = fabric.run_with_timeout(timeout, Contact::connect(fabric, address)).await;
+            contact.and_then(Result::ok).is_some_and(|contact| {
+                joiner.known_starts.is_member(&contact, *incarnation)
+                    && contact.info.epoch == configuration.epoch
+            })
+        };
+        join_all(self.list_missing().into_iter().map(probe)).await.contains(&true)
     }
 
     /// As [`PartialLease::propose_eviction`], for a minority. It changes nothing, except that one of two members

@@ -212,3 +212,23 @@ fn no_server_becomes_ready_during_a_vote() {
         assert!(is_ready(&pool, ServerId(3)));
     }
 }
+
+/// One worker votes against a stopped member. That returns, and then the leases of the other workers end, which completes the quorum.
+#[test]
+fn a_member_that_returns_during_the_vote_is_not_evicted() {
+    let count_evictions = |bug| {
+        let mut pool = start_pool(1, 4, bug);
+        let hosts = Vec::from_iter(pool.workers[1..].iter().map(|&(host, _)| host));
+        hosts.iter().for_each(|&host| pool.network.set_host_paused(host, true));
+        let image = pool.network.stop_server(ServerId(0));
+        pool.network.run_for(milliseconds(120));
+        assert_ne!(pool.get_event_count("suspect_reported"), 0);
+        pool.network.resume_server(ServerId(0), image.as_ref());
+        hosts.iter().for_each(|&host| pool.network.set_host_paused(host, false));
+        pool.wait_until_stable(4);
+        pool.check_writes();
+        pool.get_event_count("eviction_chosen")
+    };
+    assert_eq!(count_evictions(None), 0);
+    assert_eq!(count_evictions(Some(SeededBug("evict-verifying-member"))), 1);
+}
