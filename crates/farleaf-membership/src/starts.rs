@@ -9,7 +9,8 @@
 //!
 //! A start can also end before its last confirmed write. So each start lists the log position from which it has
 //! resumed, and every frame tells its server the positions of the other logs that its worker has seen. A server runs
-//! from an old image if one of its starts has ended below a position that a worker or another server knows.
+//! from an old image if one of its starts has ended below a position that a worker or another server knows. The positions
+//! of an absent member reach all open members before any vote or session.
 //!
 //! If all members that answer have resumed from images, only a missing one can have such a record, or know that
 //! a recovery has given them up. So that one is not evicted, even if an empty server has its address.
@@ -215,6 +216,7 @@ impl KnownStarts {
         {
             starts.find_lost_position(table).inspect(|&it| self.fabric.raise_log_position(it));
         }
+        lease.spread_absent_positions(&tables);
         let mut has_mismatch = starts.iter().flatten().any(|starts| self.has_short_log(starts));
         let mut outdated = Vec::new();
         for (table, (_, link)) in tables.iter().zip(lease.list_links()) {
@@ -309,6 +311,22 @@ impl PartialLease {
         let records = self.read_records_of_slot(member.start_slot).await?;
         Ok(records.contains(&encode_unused_record(member.incarnation))
             && !records.iter().any(|&it| is_record_of(it, member)))
+    }
+
+    /// Makes the next frames of this worker carry the log positions that `tables` have of the recorded starts of the missing
+    /// and the removed members. Their only witness could otherwise be absent when one of them returns with a short log.
+    fn spread_absent_positions(&self, tables: &[RecordTable]) {
+        let is_open = |index: usize| self.members.get(index).is_some_and(Option::is_some);
+        for (_, member) in self.list_recorded_members().enumerate().filter(|it| !is_open(it.0)) {
+            let tag = encode_tag(member.incarnation);
+            for table in tables {
+                let record = table.get_start(member.start_slot);
+                let is_recorded =
+                    |it: &&LogPosition| tag | it.start.0 & !INCARNATION_MASK == record;
+                let positions = table.positions.iter().filter(is_recorded);
+                positions.for_each(|&it| self.fabric.raise_log_position(it));
+            }
+        }
     }
 
     /// Returns the records of former members that some open members lack, and on which the others agree.

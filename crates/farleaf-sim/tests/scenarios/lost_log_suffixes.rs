@@ -408,7 +408,9 @@ fn restart_primary_and_witness(is_same_zone: bool) -> Cluster {
         cluster.run_for(Duration::from_secs(10));
         cluster.network.resume_server(server, image.as_ref());
     }
-    RequiredEvent::new("shard_caught_up").observe_network(&cluster.network);
+    // Only a witness that has outlasted the primary has passed its log position on.
+    let event = if is_same_zone { "shard_caught_up" } else { "former_member_reset" };
+    RequiredEvent::new(event).observe_network(&cluster.network);
     cluster.run_for(Duration::from_secs(10));
     cluster
 }
@@ -424,13 +426,11 @@ fn the_return_of_a_witness_from_the_same_zone_does_not_stop_the_pool() {
 
 /// journal/bug-returning-server-stops-pool.md
 #[test]
-#[should_panic(
-    expected = "known issue: a witness from another zone stops a pool that has every write"
-)]
 fn the_return_of_a_witness_from_another_zone_does_not_stop_the_pool() {
-    let is_stopped = restart_primary_and_witness(false).get_status().unwrap().is_stopped;
-    assert!(
-        !is_stopped,
-        "known issue: a witness from another zone stops a pool that has every write"
-    );
+    let mut cluster = restart_primary_and_witness(false);
+    assert!(!cluster.get_status().unwrap().is_stopped);
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 6);
+    let reader = cluster.get_workers()[0];
+    assert_eq!(get_value(&mut cluster, reader, b"key").unwrap()[..], b"new"[..]);
+    cluster.finish();
 }
