@@ -12,7 +12,7 @@ A wait for room in the redo log counted as distance too.
 
 Like its processor time, the transfers of a holder are work and no delay. Each link measures the *path delay* of its frames, which is the round trip without
 
-- the time from the first byte of the reply, or from a notice that the frame is arriving or waits for the log,
+- the time until the last notice that the frame waits for the log,
 - the time that the bytes in flight, or those delivered meanwhile on all links, take at 1 MiB/s.
 
 A holder whose round trip exceeds 250 ms while no path delay does sets the last bit of its report, which earlier releases ignore. Waiters then do not count it as distant, and allow its next report one round trip.
@@ -38,5 +38,6 @@ Their windows push back, and the holder still hands its leaves to a faster worke
 ## Open
 
 From outside, a holder that moves less than 1 MiB/s looks like a distant one, and is revoked. So is one that is paused for 0.7 s if its next reports then wait 0.4 s behind its own burst, which we saw at 3 MB/s.
+`a_holder_whose_full_link_carries_500_kb_per_second_keeps_its_lease` is the expected failure. The first version of this fix [kept such a holder](bug-throttled-holder-keeps-lease.md), which was worse.
 
 **Tests.** `a_holder_with_full_links_keeps_its_lease`, `a_holder_with_full_links_that_is_paused_repeatedly_frees_its_locks_within_2_s` and `the_path_delay_excludes_the_time_of_transfers_and_of_waits_for_the_log`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::wire::{
-    MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader, ReplyStatus, encode_notice,
+    MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader, ReplyStatus, encode_notice, encode_rate_notice,
 };
 use farleaf_fabric::{Address, Fabric, Link, LinkError, Purpose, Region, Ticket, Traffic};
 use futures::FutureExt;
@@ -304,8 +304,11 @@ fn the_path_delay_excludes_the_time_of_transfers_and_of_waits_for_the_log() {
         link.take_longest_path_delay().as_millis()
     };
     assert_eq!(measure_delay_ms(&|| {}), 799);
-    assert_eq!(measure_delay_ms(&|| link.record_partial_reply()), 100);
-    assert_eq!(measure_delay_ms(&|| link.deliver_reply(encode_notice(0).to_vec())), 100);
+    // A throttled link delivers parts of a reply, and notices that a frame is arriving.
+    assert_eq!(measure_delay_ms(&|| link.record_partial_reply()), 799);
+    assert_eq!(measure_delay_ms(&|| link.deliver_reply(encode_notice(0).to_vec())), 799);
+    let wait_notice = encode_rate_notice(0, 1 << 20);
+    assert_eq!(measure_delay_ms(&|| link.deliver_reply(wait_notice.to_vec())), 100);
     other.read(ADDRESS, 512 << 10);
     other.take_request().unwrap();
     assert_eq!(measure_delay_ms(&|| {}), 299);
