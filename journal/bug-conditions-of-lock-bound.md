@@ -20,5 +20,6 @@ A free lock also does not end every wait within 2 s. The writes to [leaves witho
 
 `the_locks_of_a_crashed_worker_are_free_within_2_s_if_one_memory_server_is_paused_too` covers two overlapping faults.
 
-Expected failures: `the_locks_of_a_crashed_worker_are_free_within_2_s_while_two_memory_servers_are_paused`, and for the backlog
+Expected failures: `the_locks_of_a_crashed_worker_are_free_within_2_s_while_two_memory_servers_are_paused`,
+`the_locks_of_a_crashed_worker_are_free_within_2_s_if_the_live_worker_misses_two_members`, and for the backlog
 `a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s`.

@@ -33,3 +33,18 @@ Any takeover needs some round trips, so no protocol keeps a bound in seconds on 
 
 **On real processes.** In 30 minutes of `chaos` on 861e8fe with seed 4066866776, a write waited more than 2 s after 2 of 277 faults: a cut of a compute server at 728 s, and one of a link 7 s later.
 Other programs overloaded the host at that time. The cause was not traced. No write was lost, and no answer was wrong.
+
+## A trace at 60 ms
+
+| Time after the cut | The waiter has |
+| --- | --- |
+| 1.12 s | Seen the end of the lease |
+| 1.43 s | Revoked it, and read its mailbox: 5 round trips |
+| 1.67 s | Taken the locks of the four tails over, and rolled them back: 4 |
+| 1.73 s | Replaced the last lock word of the holder |
+| 2.03 s | Claimed nodes for the splits, from tables that the holder had locked too: 5 |
+| 2.15 s | Committed the first 530 inserts |
+| 2.54 s | Committed the rest, which needed a second round of splits |
+
+So the locks are free in time, which `the_locks_of_a_worker_are_free_within_2_s_of_its_cut_at_a_round_trip_of_60_ms` asserts. The writes would need 9 round trips fewer. The takeover has about four to spare:
+the revocation marks, the first attempt on a lock whose word is known, and the rollback of a node without a mark. The rest commits a backlog of 1.5 s. We built none of those four, since they would not reach the bound.

@@ -28,6 +28,28 @@ One of two members never evicts the other. That deletes `lone_member.rs`, a word
 and a known window between its probe and its ballot. A plain `recover` replaces a member of two that has restarted empty.
 Deleting every step of a lone member went too far: a single crash beside a pending eviction then stopped a pool of three. So one of two may still reinstate the third.
 
+## Why these cases need an operator
+
+A later attempt looked for a proof that the survivors could give by themselves. A worker decides from the replies of the servers that it reaches, and from its own memory. Each case has a twin with the same replies, in which a resumption gives a wrong answer.
+
+| Case | Its twin |
+| --- | --- |
+| All servers restart, and one stays away | The others run from old copies of their images, or `recover` has given them up. The absent one has the newer writes. |
+| All servers restart, and one is empty | `recover` has given the others up while they were down. The pool has moved on from the survivor, whose address an empty server now has. |
+| One of two members restarts empty | The same, with the other member paused or cut off during the recovery. |
+
+A recovery writes nothing to the servers that it gives up, so no record on them can differ. We considered three further witnesses.
+
+| Witness | Result |
+| --- | --- |
+| A worker that has run throughout | It can have been paused or cut off during the recovery, and then remembers the same in both histories. |
+| A worker that has seen the member less than 6 s ago, which a forced recovery waits out | The answer would depend on clocks, and few disks are replaced within 6 s. |
+| A server that was evicted earlier | The recovery need not reach it either. |
+
+So a pool can resume by itself in these cases only if `recover` never goes on from a single survivor. That would discard the last copy of the data, and the old images would remain.
+The tests of 0.5.0 are back as expected failures: `a_member_that_is_empty_after_a_restart_of_all_needs_no_operator`, `a_member_that_stays_away_after_a_restart_of_all_needs_no_operator` and
+`two_successive_losses_of_three_servers_need_no_operator`.
+
 **What remains** is in [the entry on forced recoveries](bug-old-data-after-recovery.md).
 
 **Tests.** `scenarios/salvage/old_data.rs`: `abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor`, which was an expected failure,

@@ -15,4 +15,6 @@
 
 **Cost.** A paused holder whose senders are all starved can keep its locks for over 2 s. One that is starved much more than a sender still loses its lease.
 
-**Test.** `workers_that_are_all_starved_keep_their_sessions`
+That cost stays. A starved waiter cannot tell whether the holder is paused or starved like itself, and the first row of the table shows what a guess costs. The lease of a holder that has crashed expires without any waiter.
+
+**Tests.** `workers_that_are_all_starved_keep_their_sessions`, and the expected failure `a_paused_holder_frees_its_locks_within_2_s_for_a_starved_waiter`.

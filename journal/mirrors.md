@@ -82,3 +82,8 @@ A change of the epoch is a long sequence of steps, each of which waits for a syn
 | Slowest write of the restart, ms | 60 | 764 | 1,458 | 3,187 |
 
 So a restart stalls the writes for about 75 syncs, and 25 ms per sync explain 1.7 s. No timeout or backoff is involved. On such a disk any write can take a fifth of that time.
+
+A trace with syncs of 20 ms had a slowest write of 58 syncs, and showed no single step to remove. Each step takes two syncs, since it arrives while the log writes the previous block. A worker needs four steps to join an epoch:
+it describes the servers, opens its lease, compares the starts and log positions, and retains its slots. A ballot with its installation takes four more, and a round of moves has two joins and one ballot between its last write and the next.
+Only the retention could share a step, at the price of a lease recovery for each failed attempt. That would save 4 of the 58 syncs, so we did not build it. A real gain needs moves that keep their sessions.
+`a_restart_stalls_no_write_for_1800_ms_if_a_sync_takes_40_ms` is the expected failure.

@@ -25,6 +25,15 @@ and [unproven leaves](bug-recovery-discards-unproven-leaves.md). In each, two hi
 | Every marked node is unavailable | Rejected. One mark on the root would hide all keys. Inner nodes are rebuilt anyway, and either version of a table is true. |
 | Keep the lock of an ended lease until the shard has a backup | Rejected. The lease would never count as rolled back. A mark replaces the lock instead, so both directions share one check. |
 
+Two more options were reviewed later, to make those leaves readable.
+
+| Option | Result |
+| --- | --- |
+| Let lookups see the version before the commit, if the former member was the backup | Rejected. The former backup has only the later version. After a second loss, a write would take effect long after the recovery of its lease, which `assert_unchanged_values` forbids. |
+| Store the served image of each such leaf on another member | Not built. It is the only exact way: a version that clients have seen needs two copies, or a second loss must list its range. It needs a new format, and a third source in the salvage. |
+
+`every_key_is_readable_while_shards_have_no_backup` is the expected failure.
+
 The mark that replaces a lock names its lease. The worker of that lease knows which of its commits were acknowledged, and removes the other marks. That does the job of a certificate without a table.
 
 **Cost.** The unresolved leaves of a shard without a backup are unreadable, and a dump fails, until a server is added or returns. A killed worker leaves more of them: all leaves that it had locked, and those

@@ -460,6 +460,43 @@ fn workers_that_are_all_starved_keep_their_sessions() {
     assert!(workers.iter().all(|&it| cluster.get_statistics(it).sessions_lost == 0));
 }
 
+/// The waiter runs for 30 ms after each pause of 70 ms, and the holder for less than a round trip after each of 900 ms
+/// (journal/bug-starved-holders-lose-leases.md).
+#[test]
+#[should_panic(expected = "known issue: a starved waiter revokes no paused holder")]
+fn a_paused_holder_frees_its_locks_within_2_s_for_a_starved_waiter() {
+    let (mut cluster, workers) = create_holders(1, Some(4));
+    let latencies = measure_inserts(&mut cluster, &workers, SECOND / 4, |cluster, elapsed| {
+        let is_faulty = elapsed < 4 * SECOND;
+        cluster.network.set_host_paused(workers[0], is_faulty && elapsed.as_millis() % 100 < 70);
+        if !elapsed.is_zero() && elapsed.as_millis() % 900 < STEP.as_millis() {
+            cluster.network.set_host_paused(workers[1], false);
+            cluster.run_for(Duration::from_micros(100));
+        }
+        cluster.network.set_host_paused(workers[1], is_faulty);
+    });
+    let longest = *latencies.last().unwrap();
+    assert!(
+        longest < LOCK_RECOVERY_TIME,
+        "known issue: a starved waiter revokes no paused holder: {longest:?}"
+    );
+}
+
+/// No lock changes hands before every member has revoked its lease (journal/bug-conditions-of-lock-bound.md).
+#[test]
+#[should_panic(expected = "known issue: no live worker reaches every member")]
+fn the_locks_of_a_crashed_worker_are_free_within_2_s_if_the_live_worker_misses_two_members() {
+    let (mut cluster, workers) = create_holders(1, None);
+    let lease = cluster.get_lease(workers[1]).unwrap();
+    cluster.kill_host(workers[1], Crash::Machine);
+    for server in [0, 1].map(|index| Some(ServerId(index))) {
+        cluster.network.add_cut(Cut { host: Some(workers[0]), server, direction: None });
+    }
+    cluster.run_for(LOCK_RECOVERY_TIME);
+    let is_locked = cluster.list_lock_holders().contains(&lease);
+    assert!(!is_locked, "known issue: no live worker reaches every member");
+}
+
 #[test]
 fn a_paused_holder_frees_its_locks_within_2_s_while_all_memory_servers_have_shorter_pauses() {
     let (mut cluster, workers) = create_holders(1, Some(4));
@@ -565,6 +602,22 @@ fn measure_takeover(delay: Duration, warm_up: Duration) -> Duration {
 fn inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_20_ms() {
     let longest = measure_takeover(Duration::from_millis(20), Duration::ZERO);
     assert!(longest > SECOND / 2 && longest < LOCK_RECOVERY_TIME, "{longest:?}");
+}
+
+#[test]
+fn the_locks_of_a_worker_are_free_within_2_s_of_its_cut_at_a_round_trip_of_60_ms() {
+    let (mut cluster, workers) = create_holders(1, None);
+    let slowdown = Slowdown { delay: Duration::from_millis(60), time_factor: 1 };
+    cluster.get_servers().into_iter().for_each(|it| cluster.network.set_slowdown(it, slowdown));
+    measure_inserts(&mut cluster, &workers, 4 * SECOND, |_, _| {});
+    let holder = cluster.find_busiest_holder();
+    let lease = cluster.get_lease(holder).unwrap();
+    let has_lock =
+        |cluster: &Cluster| cluster.network.list_lock_words().iter().any(|it| it.holder == lease);
+    assert!(has_lock(&cluster));
+    cluster.network.add_cut(Cut { host: Some(holder), ..Cut::default() });
+    cluster.run_for(LOCK_RECOVERY_TIME);
+    assert!(!has_lock(&cluster));
 }
 
 /// On a host with too few cores, the waits for the scheduler make a round trip that long

@@ -220,3 +220,43 @@ fn a_server_with_slow_syncs_is_not_readmitted_to_a_pool_that_tolerates_a_loss() 
         cluster.finish();
     }
 }
+
+/// Returns the longest write while one of five servers restarts, if each sync takes `sync_time`.
+fn measure_restart(sync_time: Duration) -> Duration {
+    let mut options = create_options(None, 16);
+    options.network.disk = Some(DiskOptions { sync_time, ..DISK });
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    (options.server_count, options.network.batches_frames) = (5, true);
+    options.engine.timeout = Duration::from_secs(30);
+    let mut cluster = Cluster::new(1, options);
+    let (workers, server) = (cluster.connect_workers(2), cluster.get_servers()[1]);
+    load_entries(&mut cluster, workers[0], 0..5000);
+    let (mut start_times, mut image, mut longest) = (BTreeMap::new(), None, Duration::ZERO);
+    for step in 0..2000 {
+        match step {
+            200 => image = cluster.network.stop_server(server),
+            400 => cluster.network.resume_server(server, image.as_ref()),
+            _ => {}
+        }
+        let index = if step % 4 < 2 { 5000 + step } else { step * 7919 % 5000 };
+        let tag = cluster.submit(workers[step as usize % 2], create_put(&create_key(index), b""));
+        start_times.insert(tag, cluster.network.get_time());
+        cluster.run_for(Duration::from_millis(10));
+        let now = cluster.network.get_time();
+        let started = cluster.take_completions().filter_map(|it| start_times.remove(&it.tag));
+        longest = started.map(|started_at| now - started_at).fold(longest, Duration::max);
+    }
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 5);
+    longest
+}
+
+/// A RESP command fails after 1.8 s (journal/mirrors.md).
+#[test]
+#[should_panic(expected = "known issue: a restart stalls the writes for dozens of syncs")]
+fn a_restart_stalls_no_write_for_1800_ms_if_a_sync_takes_40_ms() {
+    let longest = measure_restart(Duration::from_millis(40));
+    assert!(
+        longest < Duration::from_millis(1800),
+        "known issue: a restart stalls the writes for dozens of syncs: {longest:?}"
+    );
+}

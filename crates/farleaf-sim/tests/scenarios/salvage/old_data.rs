@@ -128,6 +128,40 @@ fn a_member_that_is_empty_after_a_restart_of_all_is_replaced_by_a_forced_recover
     assert!(check_old_value(&mut cluster, worker));
 }
 
+/// The servers have the bytes of `abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor`
+/// (journal/bug-second-pool-beside-empty-server.md).
+#[test]
+#[should_panic(expected = "known issue: restarted members evict no empty server")]
+fn a_member_that_is_empty_after_a_restart_of_all_needs_no_operator() {
+    let mut cluster = restart_all_members();
+    cluster.network.restart_server(ServerId(3));
+    let worker = cluster.start_worker();
+    let is_served = check_old_value(&mut cluster, worker);
+    assert!(is_served, "known issue: restarted members evict no empty server");
+}
+
+/// The servers have the bytes of `old_images_are_not_served_while_the_only_current_member_is_stopped`.
+#[test]
+#[should_panic(expected = "known issue: restarted members evict no absent server")]
+fn a_member_that_stays_away_after_a_restart_of_all_needs_no_operator() {
+    let mut cluster = restart_all_members();
+    cluster.network.kill_server(ServerId(3));
+    let worker = cluster.start_worker();
+    let is_served = check_old_value(&mut cluster, worker);
+    assert!(is_served, "known issue: restarted members evict no absent server");
+}
+
+/// The servers have the bytes of `an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted`.
+#[test]
+#[should_panic(expected = "known issue: one of two members evicts no empty server")]
+fn two_successive_losses_of_three_servers_need_no_operator() {
+    let (mut cluster, _) = stop_one_of_two_members();
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    let worker = cluster.start_worker();
+    let is_served = check_old_value(&mut cluster, worker);
+    assert!(is_served, "known issue: one of two members evicts no empty server");
+}
+
 /// Restarts all members, the last one later, and runs `status` at once. Returns how many members are evicted.
 fn count_evictions_after_late_start(delay_ms: u64, bug: Option<SeededBug>) -> u64 {
     let mut cluster = create_pool(4);

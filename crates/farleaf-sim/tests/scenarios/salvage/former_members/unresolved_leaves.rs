@@ -73,6 +73,15 @@ fn only_the_leaves_of_interrupted_commits_are_unreadable_and_only_until_a_server
     }
 }
 
+/// journal/unresolved-commits.md
+#[test]
+#[should_panic(expected = "known issue: unresolved leaves are unreadable without a backup")]
+fn every_key_is_readable_while_shards_have_no_backup() {
+    let (mut cluster, worker, _) = interrupt_puts(1, Direction::Requests, true);
+    let indexes = list_unreadable_indexes(&read_resolved_values(&mut cluster, worker));
+    assert!(indexes.is_empty(), "known issue: unresolved leaves are unreadable without a backup");
+}
+
 #[test]
 fn requests_for_unresolved_leaves_fail_and_leave_no_work_behind() {
     let (mut cluster, worker, _) = interrupt_puts(1, Direction::Requests, true);
