@@ -10,8 +10,10 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use farleaf_tls::TlsAcceptor;
+use mio::{Interest, Registry, Token};
 use socket2::SockRef;
 
+use crate::activity::read_backlog_length;
 use crate::refusal::Refuser;
 use crate::socket::Socket;
 use crate::threads::start_thread;
@@ -165,6 +167,51 @@ fn accept_connections(
         if let Err(error) = result {
             tracing::debug!(%error, "dropped a new connection");
         }
+    }
+}
+
+/// A non-blocking listener that counts its connections, for a loop that bounds them itself. Dropping it stops listening.
+pub struct PolledListener {
+    listener: mio::net::TcpListener,
+    state: Arc<InboxState>,
+}
+
+impl PolledListener {
+    /// Registers `listener`. Its events are edge-triggered.
+    pub fn new(listener: TcpListener, registry: &Registry, token: Token) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        let mut listener = mio::net::TcpListener::from_std(listener);
+        registry.register(&mut listener, token, Interest::READABLE)?;
+        Ok(Self { listener, state: Arc::default() })
+    }
+
+    /// Returns the next connection of the backlog, or `None` if that connection has already failed. An empty
+    /// backlog is the error [`io::ErrorKind::WouldBlock`].
+    pub fn accept_socket(&self) -> io::Result<Option<Socket>> {
+        let (stream, _) = match self.listener.accept() {
+            // Without a free file descriptor, `accept` fails before it looks at the backlog.
+            Err(error)
+                if error.kind() != io::ErrorKind::WouldBlock
+                    && read_backlog_length(&self.listener)? == 0 =>
+            {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+            result => result?,
+        };
+        self.state.connection_count.fetch_add(1, Relaxed);
+        Ok(Socket::new(stream.into(), Permit(self.state.clone())).ok())
+    }
+
+    /// Returns the number of accepted sockets that were not dropped.
+    pub fn get_connection_count(&self) -> usize {
+        self.state.connection_count.load(Relaxed)
+    }
+}
+
+impl Drop for PolledListener {
+    fn drop(&mut self) {
+        // A child process has a copy of the descriptor between `fork` and `exec`, which would keep the port open.
+        let _ = SockRef::from(&self.listener).shutdown(std::net::Shutdown::Both);
     }
 }
 

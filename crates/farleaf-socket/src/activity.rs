@@ -25,7 +25,7 @@ pub struct Activity {
 }
 
 #[expect(unsafe_code, reason = "neither socket2 nor rustix has TCP_INFO")]
-pub(crate) fn read_activity(socket: impl AsFd) -> io::Result<Activity> {
+fn read_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {
     // SAFETY: `tcp_info` consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (descriptor, mut length) =
@@ -38,6 +38,16 @@ pub(crate) fn read_activity(socket: impl AsFd) -> io::Result<Activity> {
     {
         return Err(io::Error::last_os_error());
     }
+    Ok(info)
+}
+
+/// Returns the number of connections that `listener` has not accepted yet, which Linux reports as `tcpi_unacked`.
+pub(crate) fn read_backlog_length(listener: impl AsFd) -> io::Result<u32> {
+    Ok(read_tcp_info(listener)?.tcpi_unacked)
+}
+
+pub(crate) fn read_activity(socket: impl AsFd) -> io::Result<Activity> {
+    let info = read_tcp_info(socket)?;
     Ok(Activity {
         acknowledged_count: info.tcpi_bytes_acked,
         send_idle_duration: Duration::from_millis(info.tcpi_last_data_sent.into()),

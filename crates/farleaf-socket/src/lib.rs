@@ -1,7 +1,7 @@
 //! The listener, buffered sockets and HTTP endpoints that the servers of Farleaf share.
 //!
 //! An [`Acceptor`] thread hands each new [`Socket`] to the [`Inbox`] of the event loop that has the
-//! fewest.
+//! fewest. A [`PolledListener`] lets a loop accept for itself.
 
 mod acceptor;
 mod activity;
@@ -12,7 +12,7 @@ mod refusal;
 mod socket;
 mod threads;
 
-pub use acceptor::{Acceptor, Inbox, InboxSender, create_inbox};
+pub use acceptor::{Acceptor, Inbox, InboxSender, PolledListener, create_inbox};
 pub use activity::Activity;
 pub use byte_queue::ByteQueue;
 pub use http::{Endpoints, HttpServer};

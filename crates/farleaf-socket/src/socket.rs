@@ -43,6 +43,8 @@ pub struct Socket {
     unsent: ByteQueue,
     /// The bytes that the kernel has taken.
     sent_count: u64,
+    /// The bytes that came from the kernel.
+    received_count: u64,
     is_readable: bool,
     is_writable: bool,
     /// The end of the stream has arrived, and raises no further event.
@@ -67,6 +69,7 @@ impl Socket {
             backlog: ByteQueue::default(),
             unsent: ByteQueue::default(),
             sent_count: 0,
+            received_count: 0,
             is_readable: false,
             is_writable: true,
             has_hangup: false,
@@ -210,7 +213,10 @@ impl Socket {
             Ok((0, _)) => self.is_at_end = true,
             // A short read has emptied the socket, so new bytes raise a new event. This saves the
             // call that would return EAGAIN.
-            Ok((length, _)) => self.is_readable = length == room || self.has_hangup,
+            Ok((length, _)) => {
+                self.is_readable = length == room || self.has_hangup;
+                self.received_count += length as u64;
+            }
             Err(Errno::AGAIN) => self.is_readable = false,
             Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
@@ -312,6 +318,11 @@ impl Socket {
     #[inline]
     pub fn get_sent_count(&self) -> u64 {
         self.sent_count
+    }
+
+    /// Returns the number of bytes that have come from the kernel. With TLS, these are the bytes of records.
+    pub fn get_received_count(&self) -> u64 {
+        self.received_count
     }
 
     /// Asks the kernel about the peer, with one system call.

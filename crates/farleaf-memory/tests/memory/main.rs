@@ -3,6 +3,7 @@
 mod barriers;
 mod control_calls;
 mod frame_parser;
+mod handshakes;
 mod images;
 mod redo;
 mod snapshots;

@@ -211,8 +211,10 @@ fn connections_and_handshake_time_are_bounded() {
     });
     let mut first = TcpClient::connect(&server);
     let idle = TcpClient::connect_without_handshake(&server);
-    assert_eq!(TcpClient::connect_without_handshake(&server).wait_for_close(), 0);
     assert_eq!(idle.wait_for_close(), MESSAGE_BYTES);
+    let second = TcpClient::connect(&server);
+    assert_eq!(TcpClient::connect_without_handshake(&server).wait_for_close(), 0);
+    drop(second);
     wait_until(|| TcpClient::connect_without_handshake(&server).0.read(&mut [0]).unwrap() == 1);
     assert_eq!(first.list_leases().leases, []);
 }
