@@ -22,6 +22,7 @@ mod in_place;
 mod key;
 mod layers;
 mod link_queues;
+mod listing_table;
 mod load_report;
 mod locks;
 mod lost_ranges;

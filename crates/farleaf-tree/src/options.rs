@@ -5,7 +5,7 @@ use std::time::Duration;
 use farleaf_membership::PoolIdentity;
 
 use crate::RestoreAccess;
-use crate::enumeration::ListingTable;
+use crate::listing_table::ListingTable;
 
 /// The settings of an [`Engine`](crate::Engine).
 #[derive(Clone, Debug)]

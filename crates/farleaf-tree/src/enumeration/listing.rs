@@ -2,7 +2,7 @@
 //!
 //! A page ends at the high fence of a leaf, and its cursor names the pointer of that leaf. The fence of a pointer never
 //! changes, so any worker can continue from it. If the node has been reused, the listing starts again, unless it is
-//! [tracked](super::tracking).
+//! [tracked](crate::listing_table).
 
 use std::pin::pin;
 
@@ -11,10 +11,10 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use futures::future::{Either, select};
 
 use super::Enumerator;
-use super::tracking::Listing;
 use crate::entries::Entries;
 use crate::format::image::decode_node;
 use crate::key::{Probe, copy_bytes, join_key};
+use crate::listing_table::Listing;
 use crate::pending::RequestId;
 use crate::request::{Bytes, Error, Response, Span};
 

@@ -5,11 +5,9 @@
 //! | --- | --- |
 //! | `count` | Exact and estimated counts |
 //! | `listing` | Pages of keys whose cursor is an integer |
-//! | `tracking` | The state of a listing that its cursor has no room for |
 
 mod count;
 mod listing;
-mod tracking;
 
 use std::cell::Cell;
 use std::ops::Bound;
@@ -17,7 +15,6 @@ use std::rc::Rc;
 
 use farleaf_fabric::Purpose;
 
-pub(crate) use self::tracking::ListingTable;
 use crate::entries::Entries;
 use crate::key::{copy_bytes, join_key};
 use crate::pending::RequestId;

@@ -25,23 +25,23 @@ struct PrefixEnd {
 
 /// The progress of one listing.
 #[derive(Clone, Debug)]
-pub(super) struct Listing {
+pub(crate) struct Listing {
     /// The keys that remain to be listed. Its low key is the *position*.
-    pub(super) rest: Span,
+    pub(crate) rest: Span,
     /// Of prefixes of the position, from the shortest to the longest.
     prefix_ends: Vec<PrefixEnd>,
     /// Keys that this listing has found absent. Another listing may have begun after their insertion, so a listing with
     /// a gap needs a cursor of its own.
-    pub(super) gap: Option<Span>,
+    pub(crate) gap: Option<Span>,
 }
 
 impl Listing {
-    pub(super) fn new(rest: Span) -> Self {
+    pub(crate) fn new(rest: Span) -> Self {
         Self { rest, prefix_ends: Vec::new(), gap: None }
     }
 
     /// Moves the position past the gap, if it has reached that. Returns `false` if no key remains.
-    pub(super) fn skip_gap(&mut self) -> bool {
+    pub(crate) fn skip_gap(&mut self) -> bool {
         if let Some(gap) = self.gap.take_if(|gap| gap.low <= self.rest.low) {
             if !self.rest.ends_after(&gap) {
                 return false;
@@ -55,20 +55,20 @@ impl Listing {
 
     /// Returns the length of the shortest prefix whose last key is below the position, and forgets that key and those
     /// of the longer prefixes.
-    pub(super) fn take_growing_prefix(&mut self) -> Option<usize> {
+    pub(crate) fn take_growing_prefix(&mut self) -> Option<usize> {
         let index = self.prefix_ends.iter().position(|end| end.last_key < self.rest.low)?;
         self.prefix_ends.drain(index..).next().map(|end| end.prefix_length)
     }
 
     /// Returns the length of the shortest prefix of the position whose last key is unknown.
-    pub(super) fn find_unread_prefix(&self) -> Option<usize> {
+    pub(crate) fn find_unread_prefix(&self) -> Option<usize> {
         let position = &self.rest.low;
         let get_next_length = |end: &PrefixEnd| count_common_bytes(position, &end.last_key) + 1;
         Some(self.prefix_ends.last().map_or(0, get_next_length)).filter(|&it| it <= position.len())
     }
 
     /// Returns the remaining keys that share `prefix_length` bytes with the position.
-    pub(super) fn get_prefix_span(&self, prefix_length: usize) -> Span {
+    pub(crate) fn get_prefix_span(&self, prefix_length: usize) -> Span {
         let prefix = &self.rest.low[..prefix_length];
         let below = prefix.iter().rposition(|&byte| byte < u8::MAX).and_then(|index| {
             let mut fence = copy_bytes(&prefix[..=index]);
@@ -79,7 +79,7 @@ impl Listing {
     }
 
     /// Records the `last_key` of a prefix that is longer than all recorded ones.
-    pub(super) fn add_prefix_end(&mut self, prefix_length: usize, last_key: Bytes) {
+    pub(crate) fn add_prefix_end(&mut self, prefix_length: usize, last_key: Bytes) {
         self.prefix_ends.push(PrefixEnd { prefix_length, last_key });
     }
 }
@@ -127,13 +127,13 @@ pub struct ListingTable(Arc<Mutex<TableState>>);
 impl ListingTable {
     /// Returns the listing of `range` whose last page has had `cursor`. It stays in the table, since its next page can
     /// fail.
-    pub(super) fn get_listing(&self, cursor: u64, range: &Span) -> Option<Listing> {
+    pub(crate) fn get_listing(&self, cursor: u64, range: &Span) -> Option<Listing> {
         let state = self.0.lock().expect("no holder of the lock panics");
         Some(state.entries[state.find_entry(cursor, range)?].listing.clone())
     }
 
     /// Removes the listing of `range` at `old_cursor`, and adds the `next` cursor and listing.
-    pub(super) fn replace_listing(
+    pub(crate) fn replace_listing(
         &self,
         old_cursor: u64,
         range: Span,
