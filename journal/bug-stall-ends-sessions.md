@@ -20,6 +20,9 @@ A running one ends the lease, and a stalled one does not. An earlier review had 
 
 A longer timeout, up to those 6 s, would have been simpler, and would only have moved the limit.
 
+In one run on real processes, all memory servers got `SIGSTOP` for 1 s and then for 5 s. Both `serve` processes lost their sessions each time before the change, and neither did after it. The stall of 1 s failed 2 writes before, and none now.
+That of 5 s outlasts the timeout of RESP, so 6 writes failed in both runs. `/ready` answered 503 during each stall.
+
 **Cost.** If only the replies of all links are cut off, the lease ends after 1.3 to 1.5 s instead of 0.7 to 1.1 s. After a cut, the writes in flight fail at their timeout or when the cut heals, and no longer within a second.
 If one member stays silent after a stall, the worker waits up to 3 s for it before it ends its session and votes.
 
