@@ -110,6 +110,8 @@ impl Upkeep {
             }
         };
         let is_failure = |end: &SessionEnd| match end.get_suspect() {
+            // A member may stop as soon as a planned change has ended its leases, so no reply announces that.
+            Some(_) if matches!(end, SessionEnd::LinkFailed { .. }) && !self.is_steady() => false,
             Some(address) => (self.lease.find_link(address))
                 .is_none_or(|member| !has_announced_stop(&self.lease.links[member])),
             None => self.is_steady(),

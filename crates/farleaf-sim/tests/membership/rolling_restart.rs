@@ -88,6 +88,8 @@ fn restart_under_load(seed: u64, seeded_bug: Option<SeededBug>) -> OutcomeCounts
         load.run_for(&mut cluster, interval);
     }
     load.run_requests(&mut cluster, 0);
+    let failure_count = cluster.network.get_event_count("session_failed");
+    assert!(seeded_bug.is_some() || failure_count == 0, "seed {seed}: {failure_count} sessions");
     cluster.finish();
     cluster.get_counts()
 }
