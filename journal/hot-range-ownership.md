@@ -48,6 +48,9 @@ On real processes, with 26 pinned workers, 300 million entries and 68% of the sa
 With 64 workers, 8 servers, a round trip of 8 ms and one depot with 28% of 1.2M operations per second, the old race was won, and kept hints gained nothing. The slowest insert took 1.9 s before and 2.3 s
 with the second variant, and p99 was back within 4 s. That time goes to the backlog of the one holder.
 
+**The wait for a holder** was first 400 ms, and is again 300 ms, as in the design before. Every write waits that long if a holder is lost. In the four simulated faults of a zone with 200 workers, the slowest operation took 1.5 to 2.1 s instead of 1.8 to 2.2,
+and up to 5% fewer hints were restored. One of those runs had 537 handoffs instead of at most 52. The runs with 400 ms also differed in the count of late inserts, and no cluster has run the shorter wait.
+
 ## On 200 machines
 
 One of 24 memory servers fell silent at 12M operations per second and 3 billion entries, on busy hosts. Nearly all hints were restored, and the copies ended after about 19 s.

@@ -119,7 +119,7 @@ fn a_read_overtakes_the_writes_of_a_backlog_and_no_request_starves() {
 }
 
 #[test]
-fn writes_wait_for_400_ms_unless_their_holders_have_rejoined() {
+fn writes_wait_for_300_ms_unless_their_holders_have_rejoined() {
     for is_holder_killed in [false, true] {
         let mut cluster = create_cluster();
         let workers = cluster.connect_workers(12);
@@ -137,8 +137,25 @@ fn writes_wait_for_400_ms_unless_their_holders_have_rejoined() {
         let joined_at = cluster.network.get_time();
         cluster.execute(writer, create_put(b"key", b"")).unwrap();
         let elapsed_ms = (cluster.network.get_time() - joined_at).as_millis();
-        let expected_ms = if is_holder_killed { 400..500 } else { 0..250 };
+        let expected_ms = if is_holder_killed { 300..400 } else { 0..250 };
         assert!(expected_ms.contains(&elapsed_ms), "{elapsed_ms} ms, {is_holder_killed}");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn writes_wait_for_no_worker_that_has_held_no_range() {
+    for killed_count in [3, 4] {
+        let mut cluster = create_cluster();
+        let workers = cluster.connect_workers(12);
+        cluster.run_for(Duration::from_secs(1));
+        workers[..killed_count].iter().for_each(|&it| cluster.kill_host(it, Crash::Immediate));
+        end_session(&mut cluster, workers[11], ServerId(0));
+        cluster.wait_until(|cluster| cluster.get_lease(workers[11]).is_some());
+        let joined_at = cluster.network.get_time();
+        cluster.execute(workers[11], create_put(b"key", b"")).unwrap();
+        let elapsed_ms = (cluster.network.get_time() - joined_at).as_millis();
+        assert!(elapsed_ms < 250, "{elapsed_ms} ms, killed_count is {killed_count}");
         cluster.finish();
     }
 }

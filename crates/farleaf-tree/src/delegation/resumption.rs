@@ -13,7 +13,7 @@ use super::Delegator;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A holder that has no session after this time loses its ranges.
-const REJOIN_TIMEOUT: Duration = Duration::from_millis(400);
+const REJOIN_TIMEOUT: Duration = Duration::from_millis(300);
 const REJOIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A holder may need this long for the copy of its leaves, and for their locks.
 const REDIRECT_TIME: Duration = Duration::from_secs(1);
