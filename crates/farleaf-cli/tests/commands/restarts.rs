@@ -394,11 +394,24 @@ fn up_keeps_the_memory_servers_of_a_stopped_pool_until_it_is_recovered() {
     assert_eq!(process.get_exit_status(), None);
     let run_recovery = |arguments: &[&str]| {
         let mut command = pool.pool.create_command(arguments);
-        command.current_dir(&pool.directory).output().unwrap().status.success()
+        let output = command.current_dir(&pool.directory).output().unwrap();
+        let report: serde_json::Value =
+            serde_json::from_slice(&output.stdout).unwrap_or_else(|error| {
+                panic!("{arguments:?} has printed no report: {error}, {output:?}")
+            });
+        assert!(report["refusal"].is_null(), "{arguments:?}: {report}");
+        assert_eq!(output.status.code(), Some((report["ok"] != true).into()), "{report}");
+        report
     };
-    // Its exit status is 1 if it lists lost ranges.
-    run_recovery(&["recover", "--force", "--accept-loss"]);
-    wait_until("the pool is recovered", || run_recovery(&["recover", "--accept-loss"]));
+    let report = run_recovery(&["recover", "--force", "--accept-loss", "--json"]);
+    // The placement decides whether the two servers had both copies of a used shard.
+    let has_lost_ranges = !report["lost_ranges"].as_array().unwrap().is_empty();
+    assert!(report["lost_shards"].as_u64() > Some(0) && report["entries"].is_u64(), "{report}");
+    assert_eq!(report["ok"], !has_lost_ranges && report["shards_without_backup"] == 0, "{report}");
+    assert_eq!(report["entries"] == KEY_COUNT, !has_lost_ranges, "{report}");
+    wait_until("the pool is recovered", || {
+        run_recovery(&["recover", "--accept-loss", "--json"])["ok"] == true
+    });
     let mut lines = BufReader::new(process.take_output().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("is ready")));
     process.terminate();
