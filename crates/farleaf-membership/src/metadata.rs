@@ -26,11 +26,14 @@ pub(super) const CLAIM_WORD: Address = Address { region: Region::Metadata, offse
 pub(super) const ACCEPTOR_WORD: Address = CLAIM_WORD.add_offset(64);
 /// Nothing writes it. It stands for the lock word of a node in a removed shard.
 pub const ZERO_WORD: Address = CLAIM_WORD.add_offset(512);
+/// On the first member, from format level 5 on: one word for each part of a roll-forward.
+pub(super) const ROLL_FORWARD_PARTS: Address = CLAIM_WORD.add_offset(768);
+pub(super) const ROLL_FORWARD_PART_COUNT: usize = 32;
 /// The latest start of this server that was verified against the records on all members.
 pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
 /// The latest start of this server whose interrupted commits were rolled forward.
 pub(super) const ROLLED_FORWARD_START_WORD: Address = CLAIM_WORD.add_offset(1280);
-/// On the first member: the lease that rolls members forward, or 0.
+/// On the first member, below format level 5: the lease that rolls members forward, or 0.
 pub(super) const ROLL_FORWARD_LOCK: Address = CLAIM_WORD.add_offset(1288);
 /// The time of the latest dump in milliseconds since 1970, or 0. Earlier releases neither read nor write it.
 pub(super) const DUMP_TIME_WORD: Address = CLAIM_WORD.add_offset(1408);

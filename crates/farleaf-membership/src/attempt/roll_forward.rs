@@ -6,14 +6,18 @@
 //! their marks, since the removal would have followed from the lost step.
 //!
 //! So a locked node with a marked backup takes the image of that backup, as in a promotion. Its lock stays for the
-//! recovery of its lease, which then finds equal replicas. One lease does the work, and the others wait for it.
+//! recovery of its lease, which then finds equal replicas. No copy may follow the start of a session, so each shard has one
+//! lease that copies it, and a successor fences that lease. From format level 5 on, the waiting leases share the
+//! [`parts`]. Below it, one lease does all the work.
+
+mod parts;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
-use farleaf_fabric::{LeaseId, SeededBug};
+use farleaf_fabric::{FormatLevel, LeaseId, SeededBug};
 use farleaf_layout::lock_word::is_commit_mark;
 use farleaf_layout::{NODE_BYTES, NodeId};
 use futures::future::try_join_all;
@@ -41,34 +45,65 @@ pub(super) async fn roll_forward_members(
     starts: &[Option<Starts>],
 ) -> Result<(), JoinError> {
     let (fabric, lease_tables) = (&lease.fabric, LeaseTables::new(lease.clone()));
+    if lease.configuration.level >= FormatLevel::LEVEL_5
+        && !fabric.has_bug(SeededBug("roll-forward-by-one-lease"))
+    {
+        return parts::roll_forward_parts(lease, &lease_tables, known_starts, starts).await;
+    }
     while !list_pending_members(lease, starts).await?.is_empty() {
         if !try_lock_roll_forward(lease, &lease_tables).await? {
             fabric.sleep(POLL_INTERVAL + fabric.get_round_trip()).await;
             continue;
         }
-        // A session from before the restart could still remove a mark, or write a backup.
-        revoke_partial_leases(lease).await?;
-        if !fabric.has_bug(SeededBug("verify-before-revocation")) {
-            known_starts.verify(&lease.to_partial(), starts).await?;
-        }
-        let members = list_pending_members(lease, starts).await?;
-        let shards = lease.configuration.shards.iter().enumerate().filter(|(_, shard)| {
-            let primary = shard.primary.get_member_index();
-            shard.has_backup() && members.iter().any(|&(member, _)| member == primary)
-        });
-        stream::iter(shards)
-            .map(|(index, _)| list_locked_nodes(lease, index))
-            .buffer_unordered(SHARD_CONCURRENCY)
-            .map_ok(|nodes| stream::iter(nodes).map(Ok))
-            .try_flatten()
-            .try_for_each_concurrent(NODE_CONCURRENCY, |node| roll_forward_node(lease, node))
-            .await?;
-        for (member, start) in members {
-            lease.links[member].write_word(ROLLED_FORWARD_START_WORD, start);
-        }
+        let members = fence_other_leases(lease, known_starts, starts).await?;
+        roll_forward_shards(lease, &members, |_| true).await?;
+        record_completion(lease, &members);
         lease.links[0].compare_and_swap(ROLL_FORWARD_LOCK, lease.id.0, 0);
     }
     Ok(())
+}
+
+/// Fences the leases from before the restart and the previous holder of each lock that `lease` has taken. Returns
+/// the members that then await a roll-forward, as [`list_pending_members`] does.
+async fn fence_other_leases(
+    lease: &Lease,
+    known_starts: &KnownStarts,
+    starts: &[Option<Starts>],
+) -> Result<Vec<(usize, u64)>, JoinError> {
+    // A session from before the restart could still remove a mark, or write a backup.
+    revoke_partial_leases(lease).await?;
+    if !lease.fabric.has_bug(SeededBug("verify-before-revocation")) {
+        known_starts.verify(&lease.to_partial(), starts).await?;
+    }
+    list_pending_members(lease, starts).await
+}
+
+/// Rolls forward each shard whose index `is_selected` and whose primary is on one of `members`.
+async fn roll_forward_shards(
+    lease: &Lease,
+    members: &[(usize, u64)],
+    is_selected: impl Fn(usize) -> bool,
+) -> Result<(), JoinError> {
+    let shards = lease.configuration.shards.iter().enumerate().filter(|&(index, shard)| {
+        let primary = shard.primary.get_member_index();
+        is_selected(index)
+            && shard.has_backup()
+            && members.iter().any(|&(member, _)| member == primary)
+    });
+    stream::iter(shards)
+        .map(|(index, _)| list_locked_nodes(lease, index))
+        .buffer_unordered(SHARD_CONCURRENCY)
+        .map_ok(|nodes| stream::iter(nodes).map(Ok))
+        .try_flatten()
+        .try_for_each_concurrent(NODE_CONCURRENCY, |node| roll_forward_node(lease, node))
+        .await
+}
+
+/// Permits sessions on `members`, all of whose shards are rolled forward.
+fn record_completion(lease: &Lease, members: &[(usize, u64)]) {
+    for &(member, start) in members {
+        lease.links[member].write_word(ROLLED_FORWARD_START_WORD, start);
+    }
 }
 
 /// Returns each member that awaits a roll-forward, with the record word of its running start.

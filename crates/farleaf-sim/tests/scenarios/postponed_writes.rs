@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId};
 use farleaf_tree::MAX_VALUE_BYTES;
@@ -17,10 +18,11 @@ const MAX_LOAD_TIME: Duration = Duration::from_secs(1);
 fn measure_put_latency(
     key: &[u8],
     warmup_time: Duration,
+    seeded_bug: Option<SeededBug>,
     mut run_load_step: impl FnMut(&mut Cluster, HostId),
 ) -> Duration {
     let mut options = create_options(None, 64);
-    options.network.round_trip = ROUND_TRIP;
+    (options.network.round_trip, options.network.seeded_bug) = (ROUND_TRIP, seeded_bug);
     options.network.memory.scratch_slot_bytes = 2 << 20;
     let mut cluster = Cluster::new(1, options);
     let worker = cluster.connect_worker();
@@ -42,12 +44,12 @@ fn measure_put_latency(
 }
 
 /// The load keeps more puts to the keys `doc:0` to `doc:7` pending than three commits take.
-fn measure_put_beside_backlog(key: &[u8]) -> Duration {
+fn measure_put_beside_backlog(key: &[u8], seeded_bug: Option<SeededBug>) -> Duration {
     const PENDING_COUNT: usize = 120;
     let mut puts = (0..8)
         .cycle()
         .map(|index| create_put(format!("doc:{index}").as_bytes(), &vec![7; MAX_VALUE_BYTES]));
-    measure_put_latency(key, 20 * ROUND_TRIP, |cluster, worker| {
+    measure_put_latency(key, 20 * ROUND_TRIP, seeded_bug, |cluster, worker| {
         for _ in cluster.get_pending_count(Some(worker))..PENDING_COUNT {
             cluster.submit(worker, puts.next().unwrap());
         }
@@ -58,7 +60,7 @@ fn measure_put_beside_backlog(key: &[u8]) -> Duration {
 /// The load inserts four ascending keys of depot 7 per round trip, at even intervals.
 fn measure_put_beside_run(depot: u8) -> Duration {
     let (key, mut indexes) = ([&[0, depot], &create_key(0)[2..]].concat(), 0..);
-    measure_put_latency(&key, Duration::from_secs(3), |cluster, worker| {
+    measure_put_latency(&key, Duration::from_secs(3), None, |cluster, worker| {
         let index = indexes.next().unwrap();
         cluster.submit(worker, create_put(&create_key(index), &create_value(index)));
         cluster.run_for(ROUND_TRIP / 4);
@@ -67,15 +69,17 @@ fn measure_put_beside_run(depot: u8) -> Duration {
 
 #[test]
 fn a_write_below_the_keys_of_a_backlog_does_not_wait_for_the_end_of_the_load() {
-    let latency = measure_put_beside_backlog(b"config");
+    let latency = measure_put_beside_backlog(b"config", None);
     assert!(latency <= MAX_LATENCY, "latency is {latency:?}");
 }
 
 /// See journal/bug-high-key-in-backlog.md.
 #[test]
 fn a_write_above_the_keys_of_a_backlog_does_not_wait_for_the_end_of_the_load() {
-    let latency = measure_put_beside_backlog(b"state");
+    let latency = measure_put_beside_backlog(b"state", None);
     assert!(latency <= MAX_LATENCY, "latency is {latency:?}");
+    let latency = measure_put_beside_backlog(b"state", Some(SeededBug("commit-lowest-keys-only")));
+    assert!(latency >= MAX_LOAD_TIME, "latency is {latency:?}");
 }
 
 #[test]
