@@ -54,8 +54,24 @@ After a power loss on 200 machines, one worker needed 8 s for 72,800 nodes. It c
 | 12,190 marked nodes | 1.45 s | 0.27 s |
 | The same, if the machine of the worker carries 150 MB/s | 1.62 s | 0.84 s |
 
-The link of that one machine is now the limit, since each node passes it twice. At 150 MB/s, 72,800 nodes would still take 4 s. We did not spread the shards over the waiting workers: a worker of an earlier release that
-takes the lock over would not fence them, and a late copy would overwrite a newer commit.
+The link of that one machine was then the limit, since each node passes it twice. At 150 MB/s, 72,800 nodes would still take 4 s. An independent, model-run test also showed that a worker with a link of 2 Mbit/s could get the lock, and then stopped the pool for 32 s.
+
+### Sharing the roll-forward
+
+From format level 5 on, the shards form 32 parts, each with a lock word on the first member. The protocol of a part is that of the single lock. A worker of an earlier release that took the single lock over would not fence the others, so lower levels keep that one.
+
+- A complete part has a hash of the epoch and of the running starts of all members. A hash of only the members that await the roll-forward would be wrong: it changes while their completion is recorded, so a worker could lock a part again, and its copy could follow the first commit.
+- A part is completed by a compare-and-swap. A plain write of a former holder could start the sessions while its successor still copies.
+- A worker locks 2 parts, then 8, and then the rest. A share by the number of live leases would give everything to the first worker that joins.
+
+| Time to the first session | One worker | Shared |
+| --- | --- | --- |
+| Simulator: 1,390 commits, and 8 workers with 3 MB/s that start 50 ms apart | 4.0 s | 1.6 s |
+| Real processes: 600 to 1,500 commits, and 3 of 4 compute servers at 2 Mbit/s | 32 s in two runs, and 0.8 s in one where the fast server got the lock | 2.4 s and 6.3 s |
+
+**Cost.** A slow worker now delays the pool more often, but by its two parts instead of all. We did not let the others revoke it, since a part with many nodes looks the same, and each revocation loses the progress of that part. At most 16 workers take part, and the commits of a single shard still pass one link. No run had 200 machines.
+
+`roll_forward.rs` has the first row, and a delayed copy of a failed worker, which loses a write with the seeded bug `take-part-without-fencing`.
 
 ## What remains
 
