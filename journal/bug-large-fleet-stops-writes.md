@@ -19,7 +19,7 @@
 
 **What failed.** The fix changed the random choices of `no_write_times_out_among_holders_that_exit`, and one of its 1,000 workers timed out. It had slept through the 150 ms in which newer workers took all released slots. A waiting worker now retries sooner when the release delay of a lease is about to pass.
 
-**Results.** In the simulator, 768 workers in 1,024 slots each wrote a large value in every round, through an addition, a restart, and the loss and return of a zone. The slowest round took 0.52 s. With 1,536 in 2,048 slots it took 0.67 s, in a run that was stopped before its final check. No run had 3,072 workers, which need more than 10 GB in the simulator, and 1,600 real ones did not all join on a busy machine. With 64 real workers and 1,536 idle leases, `add` paused the writes for 1.1 s and a restart for 1.3 s.
+**Results.** In the simulator, 768 workers in 1,024 slots each wrote a large value in every round, through an addition, a restart, and the loss and return of a zone. The slowest round took 0.52 s. With 1,536 in 2,048 slots it took 0.67 s, in a run that was stopped before its final check. With 3,072 workers in 4,096 slots, the addition and the restart passed, and no round took more than 1.3 s. That run needed 18 GB, and was stopped during the loss of the zone after 36 minutes of processor time. The simulator charges no time for the listings of the leases. 1,600 real workers did not all join on a busy machine. With 64 real workers and 1,536 idle leases, `add` paused the writes for 1.1 s and a restart for 1.3 s.
 
 **Cost.** The claims of a lease that is released unsettled wait for the sweep if their settler loses its session. After an early release, a recovery from a second loss no longer knows whether that lease was revoked, as was already so after 3 s.
 

@@ -256,7 +256,7 @@ fn a_fleet_of_768_workers_in_1024_slots_writes_during_each_change() {
 }
 
 #[test]
-#[ignore = "takes an hour: cargo test -p farleaf-sim --test scenarios -- --ignored 3072_workers"]
+#[ignore = "needs 18 GB and an hour: cargo test -p farleaf-sim --test scenarios -- --ignored 3072_workers"]
 fn a_fleet_of_3072_workers_in_4096_slots_writes_during_each_change() {
     let mut writers = Writers::start_after_load(3072, 4096);
     writers.add_server();
