@@ -26,6 +26,15 @@ A turn can now follow its event by several polls. The timeout of its commands an
 
 Each figure is from one run without a failed command, on a busy host, in a build with `opt-level` 2.
 
+**Cost.** The table has the CPU time of one thread of `serve` per command, in four alternating runs of `redis-benchmark -c 50` on a busy host, with `opt-level` 2. Only `PING`, which reads the clock twice, differs by more than the noise.
+
+| Command | Before, ns | After, ns |
+| --- | --- | --- |
+| `SET`, in pipelines of 64 | 4,016 to 5,199 | 3,908 to 4,602 |
+| `GET`, in pipelines of 64 | 1,398 to 1,466 | 1,321 to 1,453 |
+| `GET`, without a pipeline | 8,403 to 9,532 | 8,592 to 10,341 |
+| `PING`, in pipelines of 64 | 221 to 253 | 318 to 351 |
+
 **What remains.** A login waits for one turn of each unauthenticated connection before it, so a flood of handshakes delays new connections.
 
 **Tests.** `a_pipeline_without_operations_yields_to_another_connection`, `the_worker_runs_between_the_turns_of_many_connections`, `a_user_does_not_wait_for_the_turns_of_unauthenticated_connections`, `a_flood_of_failed_logins_is_counted_in_a_few_log_lines` and `a_turn_counts_its_input_as_old_as_the_first_event_that_has_waited_for_it`.

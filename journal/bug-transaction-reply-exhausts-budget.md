@@ -13,8 +13,10 @@ The default pipeline of redis-py is a transaction, and usually has small values.
 - A batch that only reads reserves each value once instead of twice, so 1,024 keys fit into the shared 120 MiB.
 - When the shared memory has gone, a batch may borrow up to 10 MiB of the reserve, as long as half of the reserve remains.
 
+With only that fix, the same load still added 263 MiB, because the worker copied every value into the outcome of the batch. It now moves them, and two runs added 202 and 205 MiB. No command of another user failed, and the slowest took 0.56 s.
+
 To discard a large result and run the batch again would not work for a batch with writes. It would also come too late, since the worker holds the values of all running batches before the server sees their size.
 
 **Cost.** While slow readers hold the shared memory and the exemption, a transaction that reads more than 160 keys fails at its timeout, also if its values are small.
 
-**Tests.** `slow_readers_of_large_transactions_block_no_other_connection`, `a_transaction_that_waits_for_memory_runs_once_a_stalled_reader_is_closed` and `a_page_of_scan_gets_shorter_if_its_keys_exceed_the_memory_budget`.
+**Tests.** `slow_readers_of_large_transactions_block_no_other_connection`, `a_transaction_holds_each_of_its_values_once`, `a_transaction_that_waits_for_memory_runs_once_a_stalled_reader_is_closed` and `a_page_of_scan_gets_shorter_if_its_keys_exceed_the_memory_budget`.

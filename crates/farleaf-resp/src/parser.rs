@@ -69,6 +69,8 @@ pub(crate) struct Parser {
     ranges: Vec<Range<u32>>,
     /// The unescaped words of an inline command, which `ranges` then refers to.
     inline_words: Vec<u8>,
+    /// The memory that `inline_words` and `ranges` will need for the examined part of an incomplete inline command.
+    unsplit_bytes: usize,
 }
 
 impl Parser {
@@ -100,12 +102,19 @@ impl Parser {
         Arguments { bytes, ranges: &self.ranges }
     }
 
+    /// Returns the length of the examined part of the request.
+    #[inline]
+    pub(crate) fn get_length(&self) -> usize {
+        self.position
+    }
+
     /// Prepares for the next request.
     #[inline]
     pub(crate) fn reset(&mut self) {
         (self.position, self.argument_count) = (0, None);
         self.ranges.clear();
         self.inline_words.clear();
+        self.unsplit_bytes = 0;
     }
 
     /// Frees the memory that a large request left.
@@ -116,8 +125,10 @@ impl Parser {
         }
     }
 
+    /// Returns the memory that it has, or will take at once when the line of an inline command ends.
     pub(crate) fn get_capacity_bytes(&self) -> usize {
-        self.ranges.capacity() * size_of::<Range<u32>>() + self.inline_words.capacity()
+        (self.ranges.capacity() * size_of::<Range<u32>>() + self.inline_words.capacity())
+            .max(self.unsplit_bytes)
     }
 
     #[inline]
@@ -159,6 +170,9 @@ impl Parser {
             return Ok(true);
         }
         let Some(offset) = input[self.position..].iter().position(|&byte| byte == b'\n') else {
+            let added = &input[self.position..];
+            let word_count = added.iter().filter(|byte| byte.is_ascii_whitespace()).count();
+            self.unsplit_bytes += added.len() + word_count * size_of::<Range<u32>>();
             self.position = input.len();
             return Ok(false);
         };

@@ -163,6 +163,24 @@ impl Pipeline {
             + self.session.get_queued_bytes()
     }
 
+    /// Returns the memory for the arguments of the request at the start of the input.
+    #[inline]
+    pub(crate) fn get_parser_bytes(&self) -> usize {
+        self.parser.get_capacity_bytes()
+    }
+
+    /// Returns the length of the parsed part of that request.
+    #[inline]
+    pub(crate) fn get_request_length(&self) -> usize {
+        self.parser.get_length()
+    }
+
+    /// Returns whether that request is complete, and has keys that have not started.
+    #[inline]
+    pub(crate) fn has_remaining_keys(&self) -> bool {
+        self.remaining_keys.is_some()
+    }
+
     /// Returns whether commands have been queued for an `EXEC`.
     pub(crate) fn has_queued_commands(&self) -> bool {
         self.session.get_queued_bytes() > 0

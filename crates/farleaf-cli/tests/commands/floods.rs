@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use farleaf::MAX_VALUE_BYTES;
-use farleaf_launcher::Node;
+use farleaf_launcher::{MemorySettings, Node};
 
 use crate::overload::{Connection, pause_all_threads, start_server};
 use crate::support::{self, Pool, create_launcher, wait_until};
@@ -30,6 +30,14 @@ fn open_connection(server: &Node) -> Connection {
     let mut connection = Connection::open(server);
     assert_eq!(connection.run_command("RESET"), "+RESET");
     connection
+}
+
+fn start_large_pool(latency: Duration) -> Pool {
+    let mut settings = MemorySettings::new(128 << 20);
+    settings.latency = latency;
+    let pool = Pool { nodes: create_launcher().start_memory_servers(3, &settings, None).unwrap() };
+    pool.run(&["init"]);
+    pool
 }
 
 fn start_with_large_value(timeout_argument: &str) -> (Pool, Node) {
@@ -90,6 +98,43 @@ fn a_transaction_that_waits_for_memory_runs_once_a_stalled_reader_is_closed() {
         connection
     });
     check_transaction(&mut Connection::open(&server), 1000);
+}
+
+#[test]
+fn a_transaction_holds_each_of_its_values_once() {
+    const VALUE_KIB: u64 = 1000 * (MAX_VALUE_BYTES as u64 >> 10);
+    let (pool, keys) = (
+        start_large_pool(Duration::ZERO),
+        Vec::from_iter((0..1000).map(|it| format!("key:{it:03}"))),
+    );
+    pool.connect_client().bulk_load(keys.iter().map(|key| (key, [b'v'; MAX_VALUE_BYTES]))).unwrap();
+    let server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
+    let (initial_kib, mut connection) = (read_peak_kib(&server), Connection::open(&server));
+    connection.send(&format!("MULTI\r\nMGET {}\r\nEXEC\r\nQUIT\r\n", keys.join(" ")));
+    assert!(std::io::copy(&mut connection.0, &mut std::io::sink()).unwrap() > VALUE_KIB << 10);
+    let added_kib = read_peak_kib(&server) - initial_kib;
+    assert!(added_kib < 2 * VALUE_KIB, "the peak resident memory grew by {added_kib} KiB");
+}
+
+/// The latency alone makes each `EXISTS` take more than 20 s.
+#[test]
+fn requests_with_many_keys_that_wait_for_each_other_block_no_other_connection() {
+    let pool = start_large_pool(Duration::from_millis(50));
+    let server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
+    let streams = [0; 20].map(|_| {
+        let stream = TcpStream::connect(server.get_address()).unwrap();
+        let mut sender = stream.try_clone().unwrap();
+        thread::spawn(move || {
+            sender.write_all(format!("EXISTS{}\r\n", " x".repeat(2_000_000)).as_bytes())
+        });
+        stream
+    });
+    let mut other = Connection::open(&server);
+    assert!((0..30).all(|_| other.run_command("GET key") == "$-1"));
+    for stream in streams {
+        stream.set_nonblocking(true).unwrap();
+        assert!(stream.peek(&mut [0]).is_err(), "a lookup has waited for an EXISTS");
+    }
 }
 
 #[test]

@@ -230,8 +230,28 @@ impl Connection {
 
     /// Returns the memory that only the exemption lets grow.
     #[inline]
-    pub(crate) fn get_oversized_bytes(&self, grant: Grant) -> usize {
+    fn get_oversized_bytes(&self, grant: Grant) -> usize {
         self.get_oversized_reply_bytes(grant) + self.get_oversized_request_bytes(grant)
+    }
+
+    /// Returns the memory that the exemption covers, or 0 if the connection no longer needs it. A request needs it until
+    /// its last key has started, or each holder in turn would add one to the budget. Once it
+    /// `has_ended_keys`, the next request must queue again.
+    #[inline]
+    pub(crate) fn get_exempt_bytes(&self, grant: Grant, has_ended_keys: bool) -> usize {
+        if has_ended_keys {
+            return self.get_oversized_reply_bytes(grant);
+        }
+        let (oversized_bytes, request_length) =
+            (self.get_oversized_bytes(grant), self.pipeline.get_request_length());
+        let has_oversized_keys = self.pipeline.has_remaining_keys()
+            && request_length > MIN_GRANTED_BYTES
+            && self.get_used_bytes() >= grant.allowed_bytes;
+        match (has_oversized_keys, oversized_bytes) {
+            (true, _) => oversized_bytes + self.pipeline.get_parser_bytes() + request_length,
+            (false, 0) => 0,
+            (false, _) => oversized_bytes + self.pipeline.get_parser_bytes(),
+        }
     }
 
     /// Returns the size of the incomplete request and the open transaction if it exceeds `grant`, and otherwise 0.
@@ -324,7 +344,10 @@ impl Connection {
     /// that is not admitted receives only into a buffer of the initial size.
     fn receive_input(&mut self, room: &mut Room, turn: &Turn<'_>) -> io::Result<bool> {
         let is_small = self.socket.get_input().len() < MIN_LOCAL_BYTES;
-        let has_room = room.free_bytes > 0 || (!is_small && self.socket.has_input_room());
+        // The index of many short arguments grows faster than their input, also within the input buffer.
+        let has_few_arguments = self.pipeline.get_parser_bytes() < MIN_GRANTED_BYTES;
+        let has_room =
+            room.free_bytes > 0 || (!is_small && has_few_arguments && self.socket.has_input_room());
         if !has_room || (turn.grant.window == 0 && !is_small) {
             return Ok(false);
         }

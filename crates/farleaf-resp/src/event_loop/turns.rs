@@ -76,6 +76,7 @@ impl EventLoop {
         self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
         let (command_count, large_read_start) =
             (self.counters.command_count, connection.account.large_read_start);
+        let had_remaining_keys = connection.pipeline.has_remaining_keys();
         let had_hangup = connection.socket.has_hangup();
         self.step.combining_bytes = 0;
         let mut turn = Turn {
@@ -122,7 +123,7 @@ impl EventLoop {
             self.has_cancellation |= self.connections[index].cancel_commands(usize::MAX);
             self.run_queue.push_now(index);
         }
-        self.update_account(index, grant);
+        self.update_account(index, grant, had_remaining_keys && has_commands);
         let timeout = self.shared.options.client.get_timeout();
         let has_large_read_expired = large_read_start.is_some_and(|it| {
             Some(it) != self.connections[index].account.large_read_start && now - it >= timeout
@@ -136,15 +137,16 @@ impl EventLoop {
         }
     }
 
-    /// Records what the connection at `index` holds after a turn with `grant`.
-    fn update_account(&mut self, index: usize, grant: Grant) {
+    /// Records what the connection at `index` holds after a turn with `grant`. The turn `has_ended_keys` if it
+    /// has started the last key of a request from an earlier turn.
+    fn update_account(&mut self, index: usize, grant: Grant, has_ended_keys: bool) {
         let connection = &mut self.connections[index];
         let is_authenticated = connection.pipeline.is_authenticated();
         if self.admission.is_memory_scarce() || !is_authenticated {
             connection.shrink_buffers();
         }
         let (used_bytes, oversized_bytes) =
-            (connection.get_used_bytes(), connection.get_oversized_bytes(grant));
+            (connection.get_used_bytes(), connection.get_exempt_bytes(grant, has_ended_keys));
         let (read_start, account) = (connection.get_large_read_start(), &mut connection.account);
         self.admission.set_used_bytes(account, used_bytes);
         // After a `RESET`, the memory may still be that of the commands before it.

@@ -142,3 +142,12 @@ fn a_discarded_request_ends_where_the_parsed_one_does() {
         }
     }
 }
+
+#[test]
+fn an_incomplete_inline_command_counts_the_memory_that_its_words_will_take() {
+    let (mut parser, line) = (Parser::default(), "x ".repeat(1 << 16) + "\n");
+    assert_eq!(parser.parse(line.trim_end().as_bytes(), 4 << 20), Ok(None));
+    let announced_bytes = parser.get_capacity_bytes();
+    assert_eq!(parser.parse(line.as_bytes(), 4 << 20), Ok(Some(line.len())));
+    assert_eq!(parser.get_capacity_bytes(), announced_bytes, "the split has taken more memory");
+}

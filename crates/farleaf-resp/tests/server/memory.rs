@@ -94,6 +94,26 @@ fn a_multi_get_that_waits_for_memory_fails_at_its_timeout_and_succeeds_later() {
     }
 }
 
+/// Each connection has an equal share of the reserve, whichever user it belongs to.
+#[test]
+#[should_panic(expected = "known issue: a reply of 1 MiB has found no memory")]
+fn many_connections_with_unread_replies_leave_memory_for_a_medium_reply() {
+    let fixture = start_with_memory_bound(16 << 20, Duration::ZERO, Duration::from_millis(1500));
+    let mut replies = Vec::new();
+    run_during_slow_read(&fixture, || {
+        while replies.len() < 10 && replies.iter().all(|it: &String| it.starts_with('*')) {
+            let mut readers = [0; 30].map(|_| fixture.connect());
+            readers.iter_mut().for_each(|reader| reader.send("GET large\r\n".repeat(200)));
+            thread::sleep(Duration::from_millis(200));
+            replies.push(fixture.connect().run_command(create_multi_get(16).trim_end()));
+        }
+    });
+    assert!(
+        replies.iter().all(|it| it.starts_with('*')),
+        "known issue: a reply of 1 MiB has found no memory"
+    );
+}
+
 #[test]
 fn replies_behind_a_range_delete_block_no_other_connection() {
     let (fixture, client) = Fixture::start_with_slow_range(TIMEOUT);

@@ -75,6 +75,30 @@ pub(super) fn predict_changes(batch: &WriteBatch, keys: &[Bytes], changes: &mut 
     }
 }
 
+/// Returns the outcome of a `batch` that only reads, whose `keys` have `values`. Unless it has a condition, each value
+/// moves to the last result that has it, since a copy of all values would double the memory of a large batch.
+pub(super) fn evaluate_reads(
+    batch: &WriteBatch,
+    keys: &[Bytes],
+    mut values: Vec<Option<Bytes>>,
+) -> BatchOutcome {
+    let operations = batch.get_operations();
+    if !operations.iter().all(|it| matches!(it, BatchOperation::Get(_))) {
+        return Evaluation::new(keys, values).run_batch(batch).0;
+    }
+    let indexes = Vec::from_iter(operations.iter().map(|it| find_key_index(keys, it)));
+    let mut use_counts = vec![0_usize; keys.len()];
+    indexes.iter().for_each(|&index| use_counts[index] += 1);
+    let create_result = |index: usize| {
+        use_counts[index] -= 1;
+        Ok(Response::Value(match use_counts[index] {
+            0 => values[index].take(),
+            _ => values[index].as_deref().map(copy_bytes),
+        }))
+    };
+    BatchOutcome { applied: true, results: indexes.into_iter().map(create_result).collect() }
+}
+
 /// The values of the keys of an attempt, before and after it.
 pub(super) struct DecidedValues {
     pub(super) previous: Vec<Option<Bytes>>,

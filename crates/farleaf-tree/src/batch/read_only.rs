@@ -13,7 +13,7 @@ use farleaf_pool::layout::NodeId;
 use futures::channel::oneshot;
 use futures::future::join_all;
 
-use super::evaluation::{Evaluation, list_keys};
+use super::evaluation::{evaluate_reads, list_keys};
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::pending::RequestId;
@@ -76,7 +76,7 @@ impl BatchReader {
         let Some(values) = self.read_values(id, &keys).await.transpose() else { return };
         let result = match pending.get_request(id).as_deref() {
             Some(Request::Batch(batch)) => {
-                values.map(|it| Response::Batch(Evaluation::new(&keys, it).run_batch(batch).0))
+                values.map(|it| Response::Batch(evaluate_reads(batch, &keys, it)))
             }
             _ => return,
         };
