@@ -22,4 +22,6 @@ We suspected the same bug in a pause of the memory servers. It did not show with
 
 **Limits.** The server still cannot see the age of a command that a network has delayed, or that waits in a client which offers more than the pool can run. A bulk load looks the same.
 
+**A later correction.** The close could precede the reply to a large request that was being dropped as it arrived, since the input is empty between its parts. It now waits for the end of that request. The two tests of slow senders in `memory.rs` showed it. They also repeated their `ECHO` of 2 MiB on the same connection after its `TRYAGAIN`, which the new rule closes, and together failed 33 of 96 runs on a busy host. They still require that reply, and now repeat the command on a new connection.
+
 **Tests.** `commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run`, and `test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later` for four stock clients.

@@ -232,6 +232,11 @@ impl Pipeline {
         (self.parser, self.discarder) = (Parser::default(), Some(Discarder::default()));
     }
 
+    /// Returns whether the rest of such a request has yet to arrive.
+    pub(crate) fn is_discarding(&self) -> bool {
+        self.discarder.is_some()
+    }
+
     /// Lets the commands run that begin after the next `max_length` bytes of input.
     pub(crate) fn limit_expired_input(&mut self, max_length: usize) {
         self.expired_length = self.expired_length.min(max_length);

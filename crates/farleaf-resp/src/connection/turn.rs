@@ -60,7 +60,10 @@ impl Connection {
     fn close_after_refusals(&mut self, now: Instant) -> bool {
         let is_due = !self.pipeline.is_closed()
             && self.refusal_deadline.is_some_and(|deadline| {
-                deadline <= now || (self.is_drained && self.socket.get_input().is_empty())
+                deadline <= now
+                    || (self.is_drained
+                        && self.socket.get_input().is_empty()
+                        && !self.pipeline.is_discarding())
             });
         if is_due {
             self.pipeline.close_after_transaction();

@@ -364,7 +364,15 @@ fn check_beside_slow_senders(start: &str, piece: &str) {
         client.send(format!("*2\r\n$4\r\nECHO\r\n${}\r\n{text}\r\n", text.len()));
         let reply = client.receive_reply();
         assert!(reply == format!("{text:?}") || reply.starts_with("-TRYAGAIN "), "{reply:.80}");
-        !reply.starts_with('-')
+        let has_failed = reply.starts_with('-');
+        if has_failed {
+            // Its input has filled the socket, so the server may close the connection after that reply.
+            let mut failed_client = std::mem::replace(&mut client, fixture.connect());
+            _ = failed_client.0.get_mut().write_all(b"QUIT\r\n");
+            let rest = failed_client.read_until_close();
+            assert!(matches!(&*rest, "" | "+OK\r\n"), "a part of the ECHO has run: {rest:.80}");
+        }
+        !has_failed
     });
     senders.iter().for_each(|sender| _ = sender.shutdown(std::net::Shutdown::Both));
 }
