@@ -15,6 +15,10 @@ The first guess was that only inline commands were affected. The fix for those a
 
 **Tests.** `requests_with_many_keys_that_wait_for_each_other_block_no_other_connection` and `an_incomplete_inline_command_counts_the_memory_that_its_words_will_take`.
 
+## The last growth of an input buffer
+
+The two tests of slow senders in `memory.rs` failed in 1 of 96 runs on a busy host, because a `SET` timed out. In at least 50 of 512 further runs, it took almost the whole timeout of 5 s. Their budget is 10 MiB, and two amounts could exceed its reserve of 2.5 MiB. One free byte allowed an input buffer to double, and the exemption covered only the length of a request, which is a third of its buffers. The next growth must now fit into the grant, and the exemption covers all memory of a connection with a large request. No command took 1.5 s in 512 runs after that. Those two tests show the bug only by chance.
+
 ## Open: medium commands beside many large ones
 
 The same test found that 300 slow readers of a 62 MiB `MGET` fail the 1 MiB `MGET`s and 500 KB `MSET`s of others. So did 100 connections with the requests above, and 40 slow readers of large transactions. Small commands succeeded in those runs.

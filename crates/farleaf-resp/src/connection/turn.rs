@@ -245,16 +245,21 @@ impl Connection {
         if has_ended_keys {
             return self.get_oversized_reply_bytes(grant);
         }
-        let (oversized_bytes, request_length) =
-            (self.get_oversized_bytes(grant), self.pipeline.get_request_length());
         let has_oversized_keys = self.pipeline.has_remaining_keys()
-            && request_length > MIN_GRANTED_BYTES
+            && self.pipeline.get_request_length() > MIN_GRANTED_BYTES
             && self.get_used_bytes() >= grant.allowed_bytes;
-        match (has_oversized_keys, oversized_bytes) {
-            (true, _) => oversized_bytes + self.pipeline.get_parser_bytes() + request_length,
-            (false, 0) => 0,
-            (false, _) => oversized_bytes + self.pipeline.get_parser_bytes(),
+        // The buffer and the index of a request take several times its length.
+        match has_oversized_keys || self.get_oversized_request_bytes(grant) > 0 {
+            true => self.get_used_bytes(),
+            false => self.get_oversized_reply_bytes(grant),
         }
+    }
+
+    /// Returns the memory of the connection after its next receive, which doubles the full buffer of a large request.
+    #[inline]
+    fn estimate_next_bytes(&self) -> usize {
+        let must_grow = self.incomplete_length > MIN_GRANTED_BYTES && !self.socket.has_input_room();
+        self.get_used_bytes() + if must_grow { self.incomplete_length / 2 * 3 } else { 0 }
     }
 
     /// Returns the size of the incomplete request and the open transaction if it exceeds `grant`, and otherwise 0.
@@ -263,7 +268,11 @@ impl Connection {
     fn get_oversized_request_bytes(&self, grant: Grant) -> usize {
         let length = self.incomplete_length + self.pipeline.session.get_queued_bytes();
         let min_bytes = if grant.is_reserve_low { MIN_LOCAL_BYTES } else { MIN_GRANTED_BYTES };
-        if length > min_bytes && self.get_used_bytes() >= grant.allowed_bytes { length } else { 0 }
+        if length > min_bytes && self.estimate_next_bytes() >= grant.allowed_bytes {
+            length
+        } else {
+            0
+        }
     }
 
     /// Returns the size of the incomplete and the unsent replies if it exceeds `grant`, and otherwise 0.
@@ -301,7 +310,7 @@ impl Connection {
             (true, _) if self.needs_exemption(turn.grant) => 0,
             (true, _) => MIN_GRANTED_BYTES,
         };
-        let mut free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_used_bytes());
+        let mut free_bytes = turn.grant.allowed_bytes.saturating_sub(self.estimate_next_bytes());
         let is_exempt = is_idle && turn.grant.is_exempt && self.pipeline.has_waiting_read();
         if is_exempt {
             let max_bytes = turn.shared.options.max_buffered_bytes_per_thread;
