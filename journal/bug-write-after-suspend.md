@@ -45,7 +45,7 @@ We had rejected a clock in the replies, because "its reply still follows the fra
 
 **Results.** The scripts of the two triggers gave no late write in 6 and 4 runs. No connection was closed with the clock of one server at a rate of 0.9, 1.08 or 1.5, or by stops of 0.15 and 0.45 s. A stop of 0.8 s was measured as 0.72 s, and closed the connections.
 
-**Cost.** At most 800 bytes per second and link, and one more read of the clock per send of a memory server. A stop of 0.6 to 1 s now closes the connections of `serve`.
+**Cost.** At most 800 bytes per second and link, and one more read of the clock per send of a memory server. Five alternating runs of `farleaf bench --entries=2M --rate=500k --memory-servers=3 --compute-servers=2` took a median of 8.1 µs of CPU per operation before (6.9 to 8.6) and 8.3 µs after (7.4 to 8.3). In an overload, at `--rate=2M`, it was 2.8 µs (2.0 to 3.0) and 2.6 µs (2.3 to 2.7). Both differences are within the noise. A stop of 0.6 to 1 s now closes the connections of `serve`.
 
 **Limits.** A tenth of the time between two notices is not counted. No stop is found if the clocks of all memory servers stand still too, which no clock in the pool can show, or if all of their machines reboot or are replaced during it, or if all run an earlier release.
 
