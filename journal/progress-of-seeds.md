@@ -30,3 +30,16 @@ The batches of different workers [take turns in no fair order](direct-batches.md
 | `no-log-backpressure` | [A full ring silences its server](bug-copy-evicts-its-target.md) | `seeds_catch_a_log_without_backpressure` |
 | `change-awaits-slots` | [A planned change waits for slots](bug-large-fleet-stops-writes.md) | `seeds_catch_a_change_that_waits_for_slots` |
 | `commit-lowest-keys-only` | [A commit always takes the lowest keys](bug-high-key-in-backlog.md) | `seeds_catch_a_write_that_starves_behind_lower_keys` |
+
+## Results
+
+Seeds 0 to 1,999 pass. Seeds 100,000 to 104,999 ran on a286ef8a with these checks, while the bound of 5 s still applied to batches. 25 exceeded that bound, all with batches and a round trip of 1 ms or more, and they pass with the final rule.
+Three others failed. All have batches, and none is explained or fixed. Later commits have changed their schedules, so they pass on 02ee7163, which is no evidence of a fix.
+
+| Seed | Failure | Repeats on 778e8de8 |
+| --- | --- | --- |
+| 104102 | A range delete got `PoolFull` in a full pool with 40% large values, just after a restart of all servers. It may have met the envelope of a batch whose removal was refused. | Yes |
+| 100793 | In a full pool, a batch that ran alone timed out after 5 s. | No |
+| 104293 | One of 12 closing workers had not exited after 60 s. It posted only its idle polls. | No |
+
+The seeds catch `no-log-backpressure` by an eviction under plain writes, in 3 of the first 160. None of those catches it by the copy to a new server, which `slow_disks.rs` covers.
