@@ -34,7 +34,7 @@ The batches of different workers [take turns in no fair order](direct-batches.md
 ## Results
 
 Seeds 0 to 1,999 pass. Seeds 100,000 to 104,999 ran on a286ef8a with these checks, while the bound of 5 s still applied to batches. 25 exceeded that bound, all with batches and a round trip of 1 ms or more, and they pass with the final rule.
-Three others failed. All have batches, and none is explained or fixed. Later commits have changed their schedules, so they pass on 02ee7163, which is no evidence of a fix.
+Three others failed. All have batches, and none is explained or fixed. Later commits have changed their schedules, and they then passed, which is no evidence of a fix.
 
 | Seed | Failure | Repeats on 778e8de8 |
 | --- | --- | --- |
