@@ -227,6 +227,11 @@ impl Fabric {
         self.shared.peak_round_trip.get_value(self.get_time())
     }
 
+    /// Counts the duration of a control call toward [`Fabric::get_peak_round_trip`], which otherwise follows only verbs.
+    pub fn record_call_time(&self, duration: Duration) {
+        self.shared.peak_round_trip.add_round_trip(duration, Duration::ZERO, self.get_time());
+    }
+
     /// Has the read windows of all links forget the delay that they have taken for constant, since it may be a queue.
     pub fn reset_base_delays(&self) {
         self.estimators.borrow().values().for_each(|it| it.reset_base_delay());

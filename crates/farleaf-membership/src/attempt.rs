@@ -5,13 +5,13 @@
 
 mod roll_forward;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, Fabric, Link, SeededBug};
+use farleaf_fabric::{Epoch, Fabric, Link, SeededBug, Timestamp};
 use futures::StreamExt;
 use futures::future::{Either, join_all, select, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -69,6 +69,8 @@ pub(super) struct Attempt<'a> {
     /// The starts of each member that the survey has found or on which the lease is open.
     starts: RefCell<Vec<Option<Starts>>>,
     failures: RefCell<Vec<Failures>>,
+    /// When the latest member had described itself, and was asked to open the lease.
+    described_at: Cell<Timestamp>,
 }
 
 impl<'a> Attempt<'a> {
@@ -96,6 +98,7 @@ impl<'a> Attempt<'a> {
             starts: RefCell::new(contacts.iter().map(get_starts).collect()),
             search: Search::new(joiner, configuration, contacts),
             failures: RefCell::new(vec![Failures::default(); member_count]),
+            described_at: Cell::default(),
         }
     }
 
@@ -201,8 +204,13 @@ impl<'a> Attempt<'a> {
             }
             None => {
                 let contact = self.connect_member(member).await?;
-                let address = contact.get_address();
+                let (address, started_at) = (contact.get_address(), self.fabric.get_time());
+                self.described_at.set(started_at);
                 let slot = limit_request(self.fabric, &address, contact.open_lease(id)).await?;
+                // The first write waits for the same syncs, and must not count as silence.
+                if !self.fabric.has_bug(SeededBug("join-ignores-call-time")) {
+                    self.fabric.record_call_time(self.fabric.get_time() - started_at);
+                }
                 self.starts.borrow_mut()[member] = Some(contact.starts);
                 OpenLink { slot, link: contact.link }
             }
@@ -374,14 +382,24 @@ impl<'a> Attempt<'a> {
         };
         let timeout = 2 * get_silence_timeout(self.fabric);
         let configuration = self.lease.borrow().configuration.clone();
+        let mut started_at = self.fabric.get_time();
         loop {
-            let started_at = self.fabric.get_time();
-            self.fabric.run_with_timeout(timeout, self.search.changed.wait_until(is_settled)).await;
+            let remaining = started_at + timeout - self.fabric.get_time();
+            self.fabric
+                .run_with_timeout(remaining, self.search.changed.wait_until(is_settled))
+                .await;
             let has_awaited_lookup =
                 |member: &Member| self.fabric.has_awaited_lookup(&member.address, started_at);
-            if is_settled() || !configuration.members.iter().any(has_awaited_lookup) {
+            started_at = if is_settled() {
                 return;
-            }
+            } else if configuration.members.iter().any(has_awaited_lookup) {
+                self.fabric.get_time()
+            } else if self.described_at.get() > started_at {
+                // Each call waits for the syncs of the member, so each gets the whole timeout.
+                self.described_at.get()
+            } else {
+                return;
+            };
         }
     }
 

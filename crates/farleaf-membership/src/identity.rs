@@ -32,13 +32,21 @@ pub(super) async fn confirm_pool(
         |contact: &Contact| configuration.find_member(contact.info.incarnation).is_some();
     let member_count =
         seed_addresses.iter().filter_map(|it| find_contact(it)).filter(|it| is_member(it)).count();
+    // An evicted server belongs to this pool, and may be too slow to open the lease that would confirm that.
+    let is_unknown = |Contact { info, .. }: &Contact| {
+        let is_listed = match fabric.has_bug(SeededBug("confirm-evicted-server")) {
+            true => configuration.find_member(info.incarnation).is_some(),
+            false => configuration.list_servers().any(|it| it.0 == info.incarnation),
+        };
+        info.epoch > Epoch(0) && !is_listed
+    };
     let needs_check = |address: &&String| match find_contact(address) {
-        Some(contact) => contact.info.epoch > Epoch(0) && !is_member(contact),
+        Some(contact) => is_unknown(contact),
         None => 2 * member_count <= seed_addresses.len(),
     };
     let check_server = async |address: &String| {
         let Some(contact) = Contact::probe_address(fabric, address).await? else { return Ok(()) };
-        if contact.info.epoch > Epoch(0) && !is_member(&contact) {
+        if is_unknown(&contact) {
             let read_claim = read_word(&contact.link, CLAIM_WORD);
             let pool_id = match contact.run_with_lease(fabric, read_claim).await {
                 // A readmission has reset it.

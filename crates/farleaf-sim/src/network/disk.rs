@@ -178,6 +178,11 @@ impl Network {
         self.start_sync(server);
     }
 
+    /// Changes the [`DiskOptions::sync_time`] of `server` until its next restart.
+    pub fn set_sync_time(&mut self, server: ServerId, sync_time: Duration) {
+        self.servers[server.0].disk.iter_mut().for_each(|disk| disk.options.sync_time = sync_time);
+    }
+
     /// Limits what the log and the checkpoints of `server` write together, also after its restarts.
     pub fn set_disk_bandwidth(&mut self, server: ServerId, bytes_per_second: Option<u64>) {
         self.servers[server.0].disk_bytes_per_second = bytes_per_second;

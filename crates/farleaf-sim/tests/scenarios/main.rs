@@ -79,6 +79,7 @@ mod short_lived_workers;
 mod shrinking;
 mod skewed_writers;
 mod slow_disks;
+mod slow_joins;
 mod slow_movers;
 mod slow_replication;
 mod slow_worker;
