@@ -33,4 +33,5 @@ A repeated chunk is safe, because the configuration still names the restore that
 
 **Cost.** A recovery with a silent server takes 10 s longer, and so does one whose addresses all drop their packets. A restore into a pool that stays unavailable fails after two timeouts instead of one, and it copies each chunk once more in memory.
 
-**Tests.** The two sweeps above now begin at the first verb. `a_restore_resumes_after_stalls_and_an_eviction` covers files and streams.
+**Tests.** The two sweeps above now begin at the first verb. `a_restore_resumes_after_stalls_and_an_eviction` covers files and streams, and `a_recovery_waits_if_no_server_answers_at_its_start` the first row.
+On real processes, none of 40 runs of the first case failed afterwards, nor any of 42 repairs with pauses of the commands and of the servers.

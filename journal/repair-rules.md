@@ -58,3 +58,9 @@ Each old bug was then put back alone, in a temporary build, and the four tests r
 | A dump that is newer than the survivors is taken | 1 |
 
 The replay that a surviving key suppresses is a bug of the application, which [the tests of the examples](bug-replay-after-loss.md) cover.
+
+## Current ranges on real processes
+
+One run of an independent, model-run test had 49 listed keys with values from after the dump, which looked like a failed repair. A second such test killed two servers 12 to 30 round trips apart, during splits, and read the classes from the copy of the list.
+59 of its 350 runs had current ranges, with 7,103 keys in 390 ranges. Of those keys, 1,326 differed from the dump, and 136 of these were deleted. Each had its latest acknowledged value, or that of a later write with an unknown outcome.
+No batch was divided outside the emptied ranges. That explains the first run, whose 49 keys can no longer be checked.

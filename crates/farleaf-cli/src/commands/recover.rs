@@ -138,6 +138,9 @@ fn describe_report(report: &PrintedReport, failure: Option<String>) -> String {
     lines.extend(report.entries.map(|count| format!("entries kept     {count}")));
     let describe_file = |path: &String| format!("exported to      {}", path.escape_debug());
     lines.extend(report.export_files.iter().map(describe_file));
+    if failure.is_none() && !report.lost_ranges.is_empty() {
+        lines.push("accepted         clients can use the ranges above again".to_owned());
+    }
     lines.push(failure.unwrap_or_else(|| "ok: the pool serves every key".to_owned()));
     lines.join("\n")
 }

@@ -628,6 +628,23 @@ fn a_restore_resumes_after_stalls_and_an_eviction() {
 }
 
 #[test]
+fn a_restore_that_a_loss_has_interrupted_names_the_steps_that_finish_it() {
+    let entries = create_entries(3000, 2000);
+    let (source, mut target) = (Site::start(3, &entries), Site::start(4, &Entries::new()));
+    source.run("dump index.dump");
+    let dump = source.read_file("index.dump");
+    target.write_file("input", &dump[..5 << 20]);
+    target.create_shell_command("restore - <input").expect_failure(1, "truncated");
+    drop(target.lose_servers("lost.json"));
+    target.expect_verdict("recover", "LOST: the pool has lost ranges during its restore");
+    target.write_file("index.dump", dump);
+    target.expect_refusal("restore index.dump", "Run `farleaf recover --accept-loss`");
+    target.expect_verdict("recover --accept-loss", "RESTORING");
+    target.run("restore index.dump");
+    target.assert_entries(&entries);
+}
+
+#[test]
 fn status_reports_shards_as_lost_only_if_every_member_answers() {
     let mut site = Site::start(3, &Entries::new());
     let read_status = |site: &Site| {

@@ -67,6 +67,11 @@ pub enum RestoreRefusal {
          restore without --ranges"
     )]
     PoolRestoring,
+    #[error(
+        "the pool has lost key ranges before its restore had finished. Run `farleaf recover --accept-loss`, and \
+         repeat this command, which stores every entry again"
+    )]
+    UnacceptedLoss,
     #[error("the report lists no lost range. Use one that was saved before or by --accept-loss")]
     NoRanges,
     #[error("the report of the lost ranges is that of another pool")]
@@ -220,6 +225,10 @@ impl RestoreTarget {
             self.repair = Some(plan);
         } else if !self.restore_options.overwrite && has_client_writes(&self.history) {
             return Err(RestoreRefusal::PoolWritten.into());
+        } else if self.history.restore.phase != RestorePhase::Idle
+            && !self.history.lost_ranges.is_empty()
+        {
+            return Err(RestoreRefusal::UnacceptedLoss.into());
         } else if origin.is_some_and(|it| it.is_partial) {
             tracing::warn!("the dump covers only a part of the key ranges of its pool");
         }

@@ -216,7 +216,11 @@ fn a_failed_dump_keeps_the_previous_file() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("index.dump");
     fs::write(&path, "previous").unwrap();
-    let stop_servers = |_| (0..3).for_each(|index| cluster.stop_server(index));
+    let mut has_stopped = false;
+    let stop_servers = |_| {
+        (0..3).for_each(|index| cluster.stop_server(index));
+        has_stopped = true;
+    };
     let result = admin::dump_with_options(
         &options,
         &path,
@@ -224,7 +228,9 @@ fn a_failed_dump_keeps_the_previous_file() {
         &false.into(),
         stop_servers,
     );
-    assert!(matches!(result, Err(AdminError::Scan(_))), "{result:?}");
+    // If the first server is evicted before the second stops, the dump starts again and gets no snapshot.
+    let has_failed = matches!(result, Err(AdminError::Scan(_) | AdminError::Snapshot(_)));
+    assert!(has_stopped && has_failed, "{result:?}");
     assert_eq!(fs::read(&path).unwrap(), b"previous");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 

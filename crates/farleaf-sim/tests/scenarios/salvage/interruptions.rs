@@ -196,6 +196,20 @@ fn a_recovery_outlasts_a_pause_of_its_process() {
 }
 
 #[test]
+fn a_recovery_waits_if_no_server_answers_at_its_start() {
+    let pause_all_servers = |cluster: &mut Cluster, _| {
+        for is_paused in [true, false] {
+            (0..4).for_each(|index| cluster.network.set_server_paused(ServerId(index), is_paused));
+            cluster.run_for(Duration::from_secs(3));
+        }
+    };
+    let (mut cluster, _) = create_loaded_pool(4);
+    let options = RecoveryOptions::default();
+    let report = run_interrupted_recovery(&mut cluster, options, 0, pause_all_servers).unwrap();
+    assert!(report.refusal.is_none() && report.missing_servers.is_empty(), "{report:?}");
+}
+
+#[test]
 fn a_recovery_waits_for_a_survivor_that_pauses() {
     check_interrupted_recoveries(None, pause_survivor);
     let bug = Some(SeededBug("recover-ignores-new-silence"));
