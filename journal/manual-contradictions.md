@@ -6,7 +6,7 @@ Where two pages disagree, the product should keep the stronger promise. No row b
 
 | Subject | Disagreement | Outcome |
 | --- | --- | --- |
-| Locks are free within 2 s | Only the guarantees had the conditions. | The other pages link them. The cause is in the [known issues](../docs/known-issues.md#exceeded-bounds). |
+| Locks are free within 2 s | Only the guarantees had the conditions. | The runbook links them, and the README names the exceptions. The cause is in the [known issues](../docs/known-issues.md#exceeded-bounds). |
 | An operation applies whole | Loads, range deletes, `put_many` and `DEL` of several keys do not. | The promise names single-key writes and batches, as in 0.5.0, and the exceptions are in one place. |
 | No answer depends on a clock | A forced recovery and a closed connection do. | The guarantees name both again. |
 | A closed connection ends its commands | The reference allows 1.2 timeouts, where 0.5.0 said one. | The guarantees have that bound, and link D2, D10 and D14. The fifth is the time in which a write in flight learns its outcome, which 0.5.0 had too. |
