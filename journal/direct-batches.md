@@ -64,7 +64,19 @@ The batches of one worker that share a key now share an attempt. The simulator r
 Without a pause between its groups, a worker kept the keys, since the others read a key before they wrap it. Two workers then reached 2,440 per second on the same two keys, but the slowest batch took 482 ms.
 
 **Many workers on the same keys remain slow and unfair.** Their attempts run one after another, and the next owner is whoever asks first. Letting a young batch wait up to six round trips for older ones cut the slowest of 8 workers from
-3.8 to 1.9 s and from 1.4 to 1.2 s, but tripled that of two workers and cost up to 15% of the rate. It was dropped. The remedy would be to delegate a whole batch to the holder of its anchor, which could group those of all workers.
+3.8 to 1.9 s and from 1.4 to 1.2 s, but tripled that of two workers and cost up to 15% of the rate. It was dropped.
+
+A queue of workers per key in the holder of its leaf was prototyped too. A worker joins it with the second refusal of one attempt, since the first may be that of a parallel stage. The holder then refuses a free key to all but the first worker, for up to 20 round trips.
+
+| Keys per batch, 8 workers | Without the queue | With it |
+| --- | --- | --- |
+| The same 2 | 444, 3.0 s | 269, 0.25 s |
+| 10 of 100 | 189, 3.2 s | 169, 0.54 s |
+| 100 of 1,000 | 124, 1.4 s | 110, 1.05 s |
+
+Two workers were unaffected. The rate falls because a free key waits for one particular worker, and no longer for the fastest. A large batch is still passed on the keys that it has not reached. That was the only case that timed out on eight real servers, in 4 of about 940 batches, so the queue was dropped. The expected failure is `eight_workers_take_turns_on_the_same_keys`.
+
+The remedy would be to delegate a whole batch to the holder of its anchor, which could group those of all workers.
 
 ## The cost for plain operations
 

@@ -544,3 +544,14 @@ fn batches_on_the_same_keys_share_their_attempts_and_two_workers_take_turns() {
         assert!(results[1].1 < Duration::from_millis(200), "{results:?}");
     }
 }
+
+/// In turns, a batch would wait for about eight groups, which take 150 ms.
+#[test]
+#[should_panic = "known issue: many workers get shared keys in no fair order"]
+fn eight_workers_take_turns_on_the_same_keys() {
+    let (_, max_latency) = measure_batch_rate([8, 32], [2, 2], 1500);
+    assert!(
+        max_latency < Duration::from_millis(500),
+        "known issue: many workers get shared keys in no fair order, max_latency={max_latency:?}"
+    );
+}

@@ -181,7 +181,10 @@ fn the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps() {
         }
         let memory = cluster.network.get_memory(cluster.get_servers()[0]).unwrap();
         if memory.measure_snapshots().0 > MAX_LOW_PRIORITY_SNAPSHOTS + 1 && !has_dumped {
+            // Its snapshots would otherwise end between the attempts of a creation.
+            cluster.network.set_host_paused(reader, true);
             take_reserved_snapshots(&mut cluster, writer);
+            cluster.network.set_host_paused(reader, false);
             has_dumped = true;
         }
     }
