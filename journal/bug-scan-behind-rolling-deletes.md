@@ -27,11 +27,22 @@ longer only after an eighth of the timeout.
 and a server restarts its timeout only briefly.
 
 **Fourth fix.** The walk itself was slow. A frozen leaf counts only if the left link of its sibling names it, so the page followed a run of up to 64 marked leaves at one per round trip, and they were freed before it arrived. But a frozen leaf never
-changes, so it can be read at the same time as that link. An empty page that meets a second frozen or freed leaf now reads the parent, and then 16 of its children at once, twice as many in each further round (`read/merging_leaves.rs`).
+changes, so it can be read at the same time as that link. An empty page now reads up to 64 children of the parent at once, and twice as many in each further round, together with the parent for the next round (`read/merging_leaves.rs`). It begins with that at its second frozen or freed leaf, or when its timeout first restarts.
 
-With the timeouts of a server and 20,000 deletes per second, none of 96 simulated scans fails. An ascending one takes 18 to 62 round trips at any delay up to 5 ms, and a descending one up to 143. On real processes with about 15,000 deletes per
-second, the median of 16 commands fell from about 160 ms to 4 ms. That is one run of the new code and two of the old, in different build profiles, and none of the old commands timed out on that less busy machine.
+The simulator ran 12 ascending and 12 descending scans per cell, beside 20,000 deletes per second, with the restarts of a server and a timeout of 0.5 s.
+
+| Variant | Round trips of an ascending scan at 2 ms | Timeouts at 10 ms | At 15 ms |
+| --- | --- | --- | --- |
+| Before | 42 to 105 | 7 | 13 |
+| 16 leaves first, only after a frozen or freed leaf | 23 to 30 | 3 | 12 |
+| The same, with the next parent | | 1 | 8 |
+| 64 leaves first | | 1 | 6 |
+| **Also after a restart** | 12 to 22 | 0 | 3 |
+
+On real processes with about 15,000 deletes per second, the second variant cut the median of 16 commands from about 160 ms to 4 ms. That is one run against two of the old code, in different build profiles, and none of the old commands timed out on that less busy machine.
+
+**Open.** A page passes at most the children of one parent per round trip. If the deletes empty about as many, and the timeout is a few dozen round trips, the scan of a server still times out. So did 2 of 30 scans of the library with 20 ms of delay, and none of 60 with 10 or 15 ms. The earlier code was not run in that case.
 
 **Cost.** Such a page reads whole leaves. Other pages run no further code.
 
-**Tests.** `a_scan_of_a_server_finds_the_oldest_entry_within_its_timeout`. `a_scan_overtakes_rolling_deletes` is back in its first form.
+**Tests.** `a_scan_of_a_server_finds_the_oldest_entry_within_its_timeout`. `a_scan_overtakes_rolling_deletes` is back in its first form. A reader with 5 ms of delay now overtakes the deletes, so the tests of an entry that was seen ahead also have readers with 15 ms. The expected failure is `a_distant_scan_of_a_server_finds_the_oldest_entry_within_its_timeout`.

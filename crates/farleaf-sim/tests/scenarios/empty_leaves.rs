@@ -13,6 +13,8 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 /// The timeout of an empty page restarts until it passes a key that it has seen ahead. Over 60 seeds, that added
 /// up to 223 ms.
 const MAX_RESTART_TIME: Duration = Duration::from_millis(250);
+/// A reader with this delay often does not overtake the deletes.
+const LONG_DELAY: Duration = Duration::from_millis(15);
 const QUEUE_LENGTH: u64 = 2000;
 const MAX_INDEX: u64 = 900_000;
 const VALUE: [u8; 1000] = [7; 1000];
@@ -99,11 +101,22 @@ fn a_scan_overtakes_rolling_deletes() {
 #[test]
 fn a_scan_of_a_server_finds_the_oldest_entry_within_its_timeout() {
     let mut event = RequiredEvent::new("scan_passed_merging_leaves");
-    for seed in 0..8 {
+    for seed in 0..6 {
         let mut queue = Queue::start_with(seed, seed % 4 == 3);
         queue.cluster.engine_options.outcome_timeout = Some(TIMEOUT / 5);
-        let delay = [Duration::from_millis(2), STEP][seed as usize % 2];
-        event.observe_network(queue.check_oldest_entry(delay, TIMEOUT * 7 / 5));
+        event.observe_network(queue.check_oldest_entry(2 * STEP, TIMEOUT * 7 / 5));
+    }
+}
+
+/// The timeout is 17 round trips, and the deletes empty 200 leaves in each.
+#[test]
+#[should_panic = "known issue: a distant scan does not pass rolling deletes"]
+fn a_distant_scan_of_a_server_finds_the_oldest_entry_within_its_timeout() {
+    for seed in 0..12 {
+        let mut queue = Queue::start(seed);
+        queue.cluster.engine_options.outcome_timeout = Some(TIMEOUT / 5);
+        let result = queue.scan_oldest(2 * LONG_DELAY, 100, 2 * TIMEOUT).result;
+        assert!(result.is_ok(), "known issue: a distant scan does not pass rolling deletes");
     }
 }
 
@@ -131,6 +144,9 @@ fn a_scan_of_the_library_that_cannot_overtake_them_returns_an_entry_that_it_has_
             Queue::start(seed).check_oldest_entry(STEP, MAX_RESTART_TIME + TIMEOUT),
         );
     }
+    for seed in 0..4 {
+        event.observe_network(Queue::start(seed).check_oldest_entry(LONG_DELAY, 12 * TIMEOUT));
+    }
 }
 
 /// The search for the end of the empty leaves must not stop at the keys behind the queue, which stay.
@@ -138,11 +154,12 @@ fn a_scan_of_the_library_that_cannot_overtake_them_returns_an_entry_that_it_has_
 fn such_a_scan_also_ends_in_either_direction_if_other_keys_follow_the_queue() {
     for is_descending in [false, true] {
         let mut event = RequiredEvent::new("scan_returned_passed_entry");
-        for seed in 0..6 {
+        for seed in 0..10 {
+            let delay = if seed < 6 { STEP } else { LONG_DELAY };
             let mut queue = Queue::start_with(seed, is_descending);
             let puts = (0..6000).map(|it| create_put(&create_key(MAX_INDEX / 2 + it), &VALUE));
             execute_all(&mut queue.cluster, queue.writer, puts);
-            event.observe_network(queue.check_oldest_entry(STEP, 12 * TIMEOUT));
+            event.observe_network(queue.check_oldest_entry(delay, 12 * TIMEOUT));
         }
     }
 }

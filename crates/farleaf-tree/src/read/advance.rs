@@ -98,6 +98,7 @@ fn use_view(
         Job::Scan(scan) => {
             let continuation = scan.emit_blocks(locator, read, view, (slot, block));
             scan.finish_page(locator, progress)
+                .or_else(|| scan.is_in_empty_run().then_some(Step::ReadLeaves))
                 .map_or(Outcome::Advanced(continuation), Outcome::Finished)
         }
     }

@@ -81,11 +81,17 @@ impl Page {
         self.limit - self.entries.len()
     }
 
+    /// Returns whether the page has found no entry in more than the usual number of blocks.
+    #[inline]
+    pub(super) fn has_passed_empty_blocks(&self) -> bool {
+        self.empty_block_count > USUAL_EMPTY_BLOCKS && self.entries.is_empty()
+    }
+
     #[inline]
     pub(super) fn get_demand(&self) -> Demand<'_> {
         let far_end = get_far_end(&self.span, self.is_reverse);
         let mut entry_count = self.count_missing() as f32;
-        if self.empty_block_count > USUAL_EMPTY_BLOCKS && self.entries.is_empty() {
+        if self.has_passed_empty_blocks() {
             let further_count = self.empty_block_count - USUAL_EMPTY_BLOCKS;
             entry_count += (further_count * ENTRIES_PER_EMPTY_BLOCK) as f32;
         }

@@ -72,6 +72,12 @@ impl Scan {
         }
     }
 
+    /// Returns whether the page has been passing empty leaves for long, so that deletes may be ahead of it.
+    #[inline]
+    pub(super) fn is_in_empty_run(&self) -> bool {
+        self.empty_run.is_some() && self.page.has_passed_empty_blocks()
+    }
+
     /// Emits the `first` block, which covers the cursor, and those that continue it.
     #[inline]
     pub(super) fn emit_blocks<'a>(
