@@ -34,11 +34,10 @@ fn writers_up_to_5_s_apart_move_at_most_1_3_times_the_bytes() {
 }
 
 #[test]
-fn writers_that_are_2_s_apart_split_few_leaves_again() {
+fn writers_that_are_2_s_apart_split_no_more_leaves() {
     let [normal_count, split_count] = [Duration::ZERO, Duration::from_secs(2)]
         .map(|skew| measure_cost(skew).counters.statistics["splits"]);
-    // The leaves of the first seconds were cut before the last writer had filled any.
-    assert!(split_count * 5 <= normal_count * 6, "{split_count} splits, not {normal_count}");
+    assert!(split_count * 10 <= normal_count * 11, "{split_count} splits, not {normal_count}");
 }
 
 /// After a stall of the mailbox's server, the first sender to arrive is hundreds of leaves ahead of the others.

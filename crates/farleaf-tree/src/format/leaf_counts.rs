@@ -54,6 +54,8 @@ pub(crate) struct LeafCounts {
     /// In key order.
     young: VecDeque<YoungLeaves>,
     settled: Totals,
+    /// The latest [`SAMPLE_LEAF_COUNT`] leaves in `settled`, in key order.
+    sampled: VecDeque<YoungLeaves>,
 }
 
 impl LeafCounts {
@@ -62,20 +64,28 @@ impl LeafCounts {
         self.young.push_back(YoungLeaves { low: copy_bytes(low), totals, split_at: now });
     }
 
-    /// Ends the counts of the leaves that were split off before `horizon`, the position of the last writer.
+    /// Settles the leaves that were split off before `horizon`, the position of the last writer.
     pub(crate) fn settle_leaves(&mut self, horizon: Timestamp, now: Timestamp) {
         let is_settled =
             |it: &mut YoungLeaves| it.split_at < horizon && now - it.split_at >= SETTLING_TIME;
         while let Some(leaves) = self.young.pop_front_if(is_settled) {
             self.settled = self.settled.add_leaves(leaves.totals);
+            self.sampled.push_back(leaves);
+            while self.sampled.iter().skip(1).map(|it| it.totals.leaf_count).sum::<f64>()
+                >= SAMPLE_LEAF_COUNT
+            {
+                self.sampled.pop_front();
+            }
         }
     }
 
-    /// Counts late inserts into the leaf from `low` on.
+    /// Counts late inserts into the leaf from `low` on. It can be settled, if their writer was unknown by then.
     pub(crate) fn add_entries(&mut self, low: &[u8], entry_count: usize) {
         let end = self.young.partition_point(|leaves| !Probe::at(low).is_before(&leaves.low));
         if let Some(leaves) = self.young.get_mut(end.wrapping_sub(1)) {
             leaves.totals.entry_count += entry_count as f64;
+        } else if self.sampled.front().is_some_and(|it| !Probe::at(low).is_before(&it.low)) {
+            self.settled.entry_count += entry_count as f64;
         }
     }
 
