@@ -34,7 +34,7 @@ Its p99 was about 200 ms without a fault. The figures are those of three seeds.
 | A large range leaves a delayed home only if it is behind. | Neither do those of seconds 16 and 27, unless the holder is behind and has once kept up. |
 | A successor has kept up only if most senders had no backlog. Senders measure their latency by answers, so one without any answer seemed prompt. | Not measured alone |
 
-The tests are in `largest_range.rs`. The suspension of the pace and the last change have none, and neither has the move from an avoided home below.
+The tests are in `largest_range.rs`. One is expected to fail: after a move to a holder with links of 12 MB/s, the p99 stays at 0.9 to 1.7 s for three seconds. The suspension of the pace and the last change have none, and neither has the move from an avoided home below.
 
 **One test was wrong.** That of a holder with a quarter of the processor required 200,000 completions in its ninth second, which only a pool that is still draining is sure to have. The pool now catches up by the sixth, and completed 199,976.
 The test now requires a normal p99 from that second on.

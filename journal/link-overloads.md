@@ -103,3 +103,6 @@ Writers whose clocks differ by more than the timeout are aligned by that wait to
 ## Tests
 
 `link_overloads.rs` has a test for each of the three changes, and one with its seeded bug.
+`no_operation_takes_2_s_longer_than_a_stall` is expected to fail: after a stall of 5 s at a quarter of the usual size, the slowest operation takes 11 s.
+
+No test shows that an overload of 200 compute servers costs more bytes. At two and a half to three times the rate, with 40 or 200 simulated workers on scaled links, the bytes of an operation fell.

@@ -230,3 +230,20 @@ fn a_successor_with_slow_links_hands_the_range_on_although_it_has_never_kept_up(
     assert!(summary.failed_count == 0 && has_caught_up, "{:#?}", summary.timeline);
     runner.verify_and_close(&mut cluster).unwrap();
 }
+
+/// The range moves in the second of index 1 or 2 (journal/largest-range.md).
+#[test]
+#[should_panic(expected = "known issue: a moved range stays behind")]
+fn inserts_take_less_than_300_ms_after_their_range_has_moved_to_a_holder_with_slow_links() {
+    let (mut cluster, runner) = hand_off_backlog(3);
+    cluster.run_for(400 * STEP);
+    let successor = runner.get_hosts()[find_busiest_holder(&mut cluster, &runner, SECOND / 4)];
+    cluster.network.set_host_rate(successor, Some(12_000_000));
+    let summary = runner.wait_for_summary(&mut cluster).unwrap();
+    runner.verify_and_close(&mut cluster).unwrap();
+    let latencies = Vec::from_iter(summary.timeline.iter().map(|it| it.p99));
+    assert!(
+        latencies[4..].iter().all(|&it| it < 300 * STEP),
+        "known issue: a moved range stays behind: {latencies:.1?}"
+    );
+}

@@ -150,3 +150,30 @@ fn those_windows_grow_if_they_take_the_queues_for_base_delays() {
     let seeded_bug = Some(SeededBug("keep-delay-of-copies"));
     assert!(measure_windows_during_copies(seeded_bug) > MAX_WINDOW_BYTES);
 }
+
+/// A quarter of the rate on a quarter of the links. Operations in their order of arrival would take no longer than the
+/// stall (journal/link-overloads.md).
+#[test]
+#[should_panic(expected = "known issue: the backlog of a stall grows after its end")]
+fn no_operation_takes_2_s_longer_than_a_stall() {
+    const STALL_TIME: Duration = Duration::from_secs(5);
+    let mut options = create_options(2048, None);
+    options.fleet.overrides = vec!["depot_count = 4".to_owned(), "event_rate = 28_125".to_owned()];
+    options.fleet.entry_count = 500_000;
+    options.link_speed.bytes_per_second /= 4;
+    let (mut cluster, _) = options.load_cluster().unwrap();
+    let runner = options.start_workers(&mut cluster).unwrap();
+    runner.run_step(&mut cluster, RATE / 8.0, [2 * SECOND, Duration::ZERO], |_| {}).unwrap();
+    runner.start_step(&mut cluster, RATE / 4.0, [Duration::ZERO, 20 * SECOND]);
+    cluster.run_for(3 * SECOND);
+    let servers = cluster.get_servers();
+    servers.iter().for_each(|&server| cluster.network.set_server_paused(server, true));
+    cluster.run_for(STALL_TIME);
+    servers.iter().for_each(|&server| cluster.network.set_server_paused(server, false));
+    let summary = runner.wait_for_summary(&mut cluster).unwrap();
+    let latencies = Vec::from_iter(summary.timeline.iter().map(|it| it.max_latency));
+    assert!(
+        latencies.iter().all(|&it| it < STALL_TIME + 2 * SECOND),
+        "known issue: the backlog of a stall grows after its end: {latencies:.1?}"
+    );
+}
