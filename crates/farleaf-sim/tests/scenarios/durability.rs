@@ -1,10 +1,11 @@
 //! Power losses of servers with a redo log under load, and what the log costs a pool.
 
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, DiskOptions, KeyOrder, Load};
+use farleaf_sim::{Cluster, Crash, DiskOptions, KeyOrder, Load, Plan};
 use farleaf_tree::{Condition, Request, Response, Write};
 use fastrand::Rng;
 
@@ -185,6 +186,84 @@ fn no_put_is_acknowledged_or_read_before_its_sync() {
     for bug in [SeededBug("reply-before-sync"), SeededBug("read-without-stamp")] {
         assert!(count_lost_puts(Some(bug)) > 0, "{bug:?}");
     }
+}
+
+/// A fault that is injected into a cluster under a load. The duration is that of one step of a commit.
+type RandomFault = fn(&mut Cluster, &mut Load, &mut Rng, Duration);
+
+/// Injects a fault at a random time, with the network, the workers and the workload of the plan of `seed`.
+fn run_random_plan(seed: u64, inject_fault: RandomFault, seeded_bug: Option<SeededBug>) {
+    let (Plan { cluster: mut options, workload, worker_count, concurrency, .. }, mut random) =
+        Plan::from_seed(seed);
+    let sync_time = Duration::from_micros([20, 300, 2000][random.usize(..3)]);
+    let network = &mut options.network;
+    network.disk = Some(DiskOptions { sync_time, log_bytes: 256 << 10 });
+    (network.seeded_bug, network.memory.scratch_slot_bytes) = (seeded_bug, 2 << 20);
+    (network.zone_count, options.server_count) = (0, 4);
+    let step_time = sync_time + network.round_trip;
+    let mut load = Load::new(workload, concurrency, random.fork());
+    let mut cluster = Cluster::new(seed, options);
+    cluster.connect_workers(worker_count);
+    load.budget = 100;
+    load.run_for(&mut cluster, step_time * random.u32(..40));
+    inject_fault(&mut cluster, &mut load, &mut random, step_time);
+    load.budget = 50;
+    load.run_for(&mut cluster, Duration::from_secs(1));
+    cluster.wait_for_recovery();
+    cluster.finish();
+}
+
+/// Requires that a seed catches `bug`, and that this seed and the earlier ones pass without it.
+fn search_random_plans(inject_fault: RandomFault, bug: SeededBug) {
+    let is_caught = |seed| {
+        println!("seed {seed}");
+        run_random_plan(seed, inject_fault, None);
+        catch_unwind(|| run_random_plan(seed, inject_fault, Some(bug))).is_err()
+    };
+    assert!((0..3000).any(is_caught), "no seed catches {bug:?}");
+}
+
+/// The roll-forward from the backups hides a result from before its sync, unless the backup is lost too.
+fn stall_disk_and_lose_server(
+    cluster: &mut Cluster,
+    load: &mut Load,
+    random: &mut Rng,
+    step_time: Duration,
+) {
+    let mut servers = cluster.get_servers();
+    random.shuffle(&mut servers);
+    cluster.network.set_disk_stalled(servers[0], true);
+    load.budget = 100;
+    load.run_for(cluster, step_time * random.u32(..20));
+    cycle_power(cluster, servers[0]);
+    cluster.network.restart_server(servers[1]);
+}
+
+#[test]
+fn random_plans_catch_a_reply_before_its_sync() {
+    search_random_plans(stall_disk_and_lose_server, SeededBug("reply-before-sync"));
+}
+
+#[test]
+fn random_plans_catch_a_read_before_its_sync() {
+    search_random_plans(stall_disk_and_lose_server, SeededBug("read-without-stamp"));
+}
+
+/// A worker that has seen the later start would expose the image by itself, so none survives.
+#[test]
+fn random_plans_catch_an_old_image() {
+    let restore_old_image: RandomFault = |cluster, load, random, _| {
+        let server = random.choice(cluster.get_servers()).unwrap();
+        let image = cluster.network.stop_server(server);
+        cluster.network.resume_server(server, image.as_ref());
+        load.run_requests(cluster, 100);
+        cluster.wait_for_recovery();
+        let workers = cluster.get_workers();
+        workers.iter().for_each(|&worker| cluster.kill_host(worker, Crash::Process));
+        cluster.network.resume_server(server, image.as_ref());
+        workers.iter().for_each(|_| _ = cluster.start_worker());
+    };
+    search_random_plans(restore_old_image, SeededBug("trust-old-image"));
 }
 
 #[test]
