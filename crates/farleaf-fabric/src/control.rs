@@ -151,6 +151,9 @@ pub enum Call {
     ReleaseSnapshot { snapshot: SnapshotId },
     /// As `StartSnapshot`, with the default [`SnapshotPriority::Low`]. It needs [`FormatLevel::LEVEL_5`].
     StartLowPrioritySnapshot { snapshot: SnapshotId, ranges: Vec<Range<u64>> },
+    /// Answers [`Answer::LeaseChanges`] since a listing on this connection that had `known_version`. The `max_level` of
+    /// that listing must be at least [`FormatLevel::LEVEL_5`].
+    ListLeaseChanges { known_version: u32 },
 }
 
 /// The reply to a [`Call`].
@@ -167,6 +170,7 @@ pub enum Answer {
     Refused(Refusal),
     /// The highest position of each start that requests have reported. A server without a log keeps none.
     LogPositions(Vec<LogPosition>),
+    LeaseChanges(LeaseChanges),
 }
 
 /// Why a [`Call`] was refused.
@@ -208,6 +212,33 @@ pub struct LeaseTable {
     pub max_level: FormatLevel,
     /// The leases, in slot order.
     pub leases: Vec<LeaseInfo>,
+}
+
+/// The differences of a [`LeaseTable`] from an earlier listing. Some slots may be named without a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseChanges {
+    /// The table, without the rows that have only aged.
+    pub table: LeaseTable,
+    /// The slots that have lost their lease, in order.
+    pub freed_slots: Vec<u32>,
+}
+
+impl LeaseChanges {
+    /// Returns the whole table, given the `known_leases` of the earlier listing and the time since then.
+    pub fn apply_to(self, mut known_leases: Vec<LeaseInfo>, elapsed: Duration) -> LeaseTable {
+        let Self { mut table, freed_slots } = self;
+        let elapsed_ms = elapsed.as_millis().try_into().unwrap_or(u32::MAX);
+        known_leases.retain(|lease| {
+            freed_slots.binary_search(&lease.slot).is_err()
+                && table.leases.binary_search_by_key(&lease.slot, |it| it.slot).is_err()
+        });
+        for age_ms in known_leases.iter_mut().filter_map(|lease| lease.ended_for_ms.as_mut()) {
+            *age_ms = age_ms.saturating_add(elapsed_ms);
+        }
+        table.leases.append(&mut known_leases);
+        table.leases.sort_by_key(|lease| lease.slot);
+        table
+    }
 }
 
 /// One row of a [`LeaseTable`].

@@ -58,7 +58,13 @@ impl Default for LinkEstimator {
 
 impl LinkEstimator {
     /// Records a reply, at whose arrival `read_bytes` of the window were in use.
-    pub(crate) fn add_sample(&self, round_trip_ns: u64, read_bytes: usize, now: Timestamp) {
+    pub(crate) fn add_sample(
+        &self,
+        round_trip_ns: u64,
+        read_bytes: usize,
+        worker_count: usize,
+        now: Timestamp,
+    ) {
         let [mut previous, mut current] = self.shortest_ns.get();
         if now - self.period_start.get() > BASE_PERIOD {
             self.period_start.set(now);
@@ -69,7 +75,7 @@ impl LinkEstimator {
         let sample_ns = round_trip_ns - current.min(previous);
         self.queueing_ns.update(|average_ns| (average_ns * 3 + sample_ns) / 4);
         let mut window = self.window.get();
-        window.add_sample(read_bytes, Duration::from_nanos(sample_ns), now);
+        window.add_sample(read_bytes, Duration::from_nanos(sample_ns), worker_count, now);
         self.window.set(window);
     }
 
@@ -126,7 +132,7 @@ mod tests {
         let mut run_for = |duration: Duration, round_trip_ms: u64| {
             for _ in 0..duration.as_millis() as u64 / round_trip_ms {
                 now = now + Duration::from_millis(round_trip_ms);
-                path.add_sample(round_trip_ms * 1_000_000, 0, now);
+                path.add_sample(round_trip_ms * 1_000_000, 0, 1, now);
             }
             path.get_queueing_delay().as_millis()
         };

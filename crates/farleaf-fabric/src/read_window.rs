@@ -19,6 +19,9 @@ const BASE_MARGIN_DIVISOR: u32 = 16;
 const LATE_PERIOD: Duration = Duration::from_millis(200);
 /// An unused window returns to this size. The bursts of 200 workers then take 100 ms at 1 Gbit/s.
 const INITIAL_BYTES: f32 = (64 << 10) as f32;
+/// The windows of all workers for one server together, where no delay shows that the link has room for them: when they
+/// are unused, and above a base delay. That is a quarter of a second at 1 Gbit/s, and no lease ends behind such a queue.
+const MAX_UNCONFIRMED_FLEET_BYTES: f32 = (32 << 20) as f32;
 /// A prompt frame adds this to a full window, which evens out the windows of the workers.
 const INCREASE_BYTES: f32 = 1024.0;
 const MIN_BYTES: f32 = 4096.0;
@@ -51,11 +54,23 @@ impl ReadWindow {
     }
 
     /// Records a reply that had a queueing `delay`, while `used_bytes` of the window were in use.
-    pub(crate) fn add_sample(&mut self, used_bytes: usize, delay: Duration, now: Timestamp) {
+    pub(crate) fn add_sample(
+        &mut self,
+        used_bytes: usize,
+        delay: Duration,
+        worker_count: usize,
+        now: Timestamp,
+    ) {
         self.base_delay = self.base_delay.min(delay);
         if delay < self.get_late_delay() {
             self.late_period = None;
-            return self.follow_demand(used_bytes as f32, delay);
+            let share_bytes = (MAX_UNCONFIRMED_FLEET_BYTES / worker_count as f32).max(MIN_BYTES);
+            self.follow_demand(used_bytes as f32, delay, INITIAL_BYTES.min(share_bytes));
+            // In a large fleet, the queue of the others looks like a base delay to each worker.
+            if delay >= TARGET_DELAY {
+                self.limit_bytes = self.limit_bytes.min(share_bytes);
+            }
+            return;
         }
         let (start, least_delay) = self.late_period.get_or_insert((now, delay));
         *least_delay = delay.min(*least_delay);
@@ -76,11 +91,11 @@ impl ReadWindow {
         TARGET_DELAY.max(self.base_delay + MIN_BASE_MARGIN + self.base_delay / BASE_MARGIN_DIVISOR)
     }
 
-    fn follow_demand(&mut self, used_bytes: f32, delay: Duration) {
+    fn follow_demand(&mut self, used_bytes: f32, delay: Duration, idle_bytes: f32) {
         let margin = self.get_late_delay() - self.base_delay;
         let factor = margin.div_duration_f32(delay - self.base_delay).min(2.0);
         let needed_bytes = used_bytes.min(self.limit_bytes) * factor + INCREASE_BYTES;
-        let unused_bytes = (self.limit_bytes - INITIAL_BYTES).max(0.0);
+        let unused_bytes = (self.limit_bytes - idle_bytes).max(0.0);
         self.limit_bytes = needed_bytes.clamp(self.limit_bytes - unused_bytes / 16.0, MAX_BYTES);
     }
 
@@ -95,6 +110,8 @@ impl ReadWindow {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     const MILLISECOND: Duration = Duration::from_millis(1);
@@ -107,7 +124,7 @@ mod tests {
             let byte_count = window.get_limit_bytes();
             let delay = get_delay(byte_count, now);
             now = now + 3 * MILLISECOND + delay;
-            window.add_sample(byte_count, delay, now);
+            window.add_sample(byte_count, delay, 1, now);
             frames.extend((now.0 > 10_000_000_000).then_some((byte_count, delay)));
         }
         frames
@@ -143,9 +160,40 @@ mod tests {
             delay = Duration::from_nanos(80 * byte_count as u64)
                 + 65 * MILLISECOND * u32::from(is_early);
             now = now + 3 * MILLISECOND + delay;
-            windows.iter_mut().for_each(|it| it.add_sample(it.get_limit_bytes(), delay, now));
+            windows.iter_mut().for_each(|it| it.add_sample(it.get_limit_bytes(), delay, 24, now));
         }
         assert!(delay < TARGET_DELAY * 2, "{delay:?}");
+    }
+
+    /// Returns the longest queueing delay in the second half of a minute, in which `worker_count` workers keep their
+    /// windows full. Each frame has 8 KiB of other verbs, and the link carries 150 to 300 MB/s.
+    fn measure_fleet_delay(worker_count: usize) -> Duration {
+        let (mut windows, mut random) =
+            (vec![ReadWindow::default(); worker_count], fastrand::Rng::with_seed(1));
+        let mut frames: VecDeque<_> = (0..worker_count).map(|it| (it, Timestamp(0))).collect();
+        let (mut now, mut byte_time_ns, mut max_delay) = (Timestamp(0), 5.0, Duration::ZERO);
+        while now.0 < 60_000_000_000 {
+            let (index, sent_at) = frames.pop_front().unwrap();
+            if random.u32(..500) == 0 {
+                byte_time_ns = 3.3 * (1.0 + random.f64());
+            }
+            let read_bytes = windows[index].get_limit_bytes();
+            now = now + Duration::from_nanos((byte_time_ns * (read_bytes + 8192) as f64) as u64);
+            windows[index].add_sample(read_bytes, now - sent_at, worker_count, now);
+            frames.push_back((index, now));
+            if now.0 > 30_000_000_000 {
+                max_delay = max_delay.max(now - sent_at);
+            }
+        }
+        max_delay
+    }
+
+    #[test]
+    fn the_windows_of_the_largest_fleet_keep_no_queue_that_ends_leases() {
+        for worker_count in [200, 1600, 3072] {
+            let delay = measure_fleet_delay(worker_count);
+            assert!(delay < 400 * MILLISECOND, "{worker_count} workers: {delay:?}");
+        }
     }
 
     #[test]
@@ -160,7 +208,7 @@ mod tests {
     #[test]
     fn an_unused_window_returns_to_its_initial_size() {
         let mut window = ReadWindow { limit_bytes: MAX_BYTES, ..ReadWindow::default() };
-        (0..300).for_each(|_| window.add_sample(0, Duration::ZERO, Timestamp(0)));
+        (0..300).for_each(|_| window.add_sample(0, Duration::ZERO, 200, Timestamp(0)));
         assert_eq!(window.get_limit_bytes() >> 10, 64);
     }
 }

@@ -55,10 +55,7 @@ pub(super) async fn describe_server(link: &Rc<Link>) -> Result<(ServerInfo, Star
 }
 
 pub(super) async fn list_leases(link: &Rc<Link>) -> Result<LeaseTable, JoinError> {
-    match send_call(link, &Call::ListLeases).await? {
-        Answer::Leases(table) => Ok(table),
-        _ => Err(reject_answer(link)),
-    }
+    link.list_leases().await.map_err(|error| JoinError::from_link_error(link, error))
 }
 
 pub(super) async fn list_log_positions(link: &Rc<Link>) -> Result<Vec<LogPosition>, JoinError> {

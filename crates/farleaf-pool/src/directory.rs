@@ -266,7 +266,7 @@ impl Directory {
                 continue;
             }
             table.started_count.set(target_count);
-            let Answer::Leases(listing) = self.call(member, &Call::ListLeases).await else {
+            let Ok(listing) = self.lease.links[member].list_leases().await else {
                 self.lease.links[member].close();
                 return std::future::pending().await;
             };

@@ -164,3 +164,44 @@ fn a_pause_of_the_server_expires_no_lease() {
     assert!(![100, 60_000, 60_100].into_iter().any(|now| client.check_lease(convert_millis(now))));
     assert!(client.has_live_lease());
 }
+
+#[test]
+fn the_changes_since_any_listing_give_the_whole_lease_table() {
+    let (mut listed_count, mut omitted_count) = (0, 0);
+    for seed in 0..200 {
+        let (memory, mut random) = (create_memory(), fastrand::Rng::with_seed(seed));
+        let (mut observer, mut clients) = (connect(&memory), [(); 6].map(|()| connect(&memory)));
+        let mut known_tables = [(); 3].map(|()| observer.list_leases());
+        for step in 1..300_u64 {
+            let (info, index) = (memory.get_info(), random.usize(..clients.len()));
+            let (incarnation, epoch, lease) =
+                (info.incarnation, info.epoch, LeaseId(step.saturating_sub(random.u64(..30))));
+            let call = match random.u8(..64) {
+                0 => Call::Reset { incarnation, epoch },
+                1 => Call::RaiseEpoch { incarnation, epoch: Epoch(epoch.0 + 1) },
+                2..20 => {
+                    std::mem::replace(&mut clients[index], connect(&memory)).close(Timestamp(0));
+                    let (lease, max_level) = (LeaseId(step), FormatLevel::LATEST);
+                    Call::Open { incarnation, epoch, lease, max_level }
+                }
+                20..30 => Call::Retain,
+                30..36 => Call::Revoke { lease },
+                _ => Call::Release { lease },
+            };
+            clients[index].run_call(call);
+            let Some(known) = known_tables.get_mut(random.usize(..8)) else { continue };
+            if random.u8(..4) == 0 {
+                *known = observer.list_leases();
+                continue;
+            }
+            let answer = observer.run_call(Call::ListLeaseChanges { known_version: known.version });
+            let Answer::LeaseChanges(changes) = answer else { panic!("{answer:?}") };
+            let change_count = changes.table.leases.len();
+            *known = changes.apply_to(known.leases.clone(), Duration::ZERO);
+            assert_eq!(*known, memory.get_lease_table(Timestamp(0)), "seed {seed}, step {step}");
+            listed_count += change_count;
+            omitted_count += known.leases.len() - change_count;
+        }
+    }
+    assert!(listed_count > 5000 && omitted_count > 5000, "{listed_count}, {omitted_count}");
+}

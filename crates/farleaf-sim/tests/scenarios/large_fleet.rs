@@ -4,6 +4,7 @@
 //! with an eighth of the reference bandwidth, and the workload has 16 depots. Where the others take the
 //! load of one memory server, the pool and its peak rate are twice as large.
 
+mod control_traffic;
 mod maintenance;
 mod slots;
 mod zones;
