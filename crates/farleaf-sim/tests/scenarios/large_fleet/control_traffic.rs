@@ -1,5 +1,7 @@
 //! The bytes that a fleet spends on its leases.
 
+use farleaf_fabric::SeededBug;
+
 use super::*;
 
 /// A status request opens a lease on every member, and ends it.
@@ -7,7 +9,10 @@ use super::*;
 fn a_brief_lease_costs_each_worker_less_than_one_table_of_leases() {
     const PERIOD: Duration = Duration::from_secs(5);
     const MIN_ROW_BYTES: u64 = 14;
-    let mut fleet = Fleet::start(4, 10_000, true, None);
+    let mut options = create_options(4, 10_000);
+    // The sweep would begin in the second period, and its reads have the same purpose.
+    options.seeded_bug = Some(SeededBug("skip-sweep"));
+    let mut fleet = Fleet::from_options(&options);
     let worker_count = fleet.runner.get_hosts().len() as u64;
     let measure_bytes =
         |fleet: &mut Fleet| fleet.measure_period(PERIOD).traffic[&Purpose::Other].wire_bytes;
