@@ -1,5 +1,5 @@
 //! Lists the leases of a server. Every worker follows every table, so whole listings would fill the links of a large
-//! fleet. Only the first listing of a link is whole (journal/bug-lease-listings-fill-links.md).
+//! fleet. A link therefore lists a long table whole only once (journal/bug-lease-listings-fill-links.md).
 
 use std::rc::Rc;
 
@@ -8,7 +8,10 @@ use crate::level::FormatLevel;
 use crate::link::{Link, LinkError};
 use crate::time::Timestamp;
 
-/// The latest listing of a link.
+/// A table with fewer rows takes about one packet, so the changes would save none.
+const MIN_LONG_TABLE_ROWS: usize = 100;
+
+/// The latest listing of a link, if the next one can be limited to the changes.
 pub(crate) struct KnownLeases {
     table: LeaseTable,
     received_at: Timestamp,
@@ -18,7 +21,6 @@ impl Link {
     /// Returns the lease table of the server, as of a moment during this call.
     pub async fn list_leases(&self) -> Result<LeaseTable, LinkError> {
         let known = self.known_leases.borrow().clone();
-        let known = known.filter(|it| it.table.max_level >= FormatLevel::LEVEL_5);
         let call = match &known {
             Some(known) => Call::ListLeaseChanges { known_version: known.table.version },
             None => Call::ListLeases,
@@ -32,7 +34,10 @@ impl Link {
             }
             _ => return Err(LinkError::Disconnected("the answer does not match the call".into())),
         };
-        self.known_leases.replace(Some(Rc::new(KnownLeases { table: table.clone(), received_at })));
+        let lists_changes =
+            table.leases.len() >= MIN_LONG_TABLE_ROWS && table.max_level >= FormatLevel::LEVEL_5;
+        let known = lists_changes.then(|| KnownLeases { table: table.clone(), received_at });
+        self.known_leases.replace(known.map(Rc::new));
         Ok(table)
     }
 }

@@ -101,9 +101,13 @@ struct Run {
 
 impl Run {
     fn start(timeout: Duration) -> Self {
+        Self::start_with_seed(1, timeout)
+    }
+
+    fn start_with_seed(seed: u64, timeout: Duration) -> Self {
         let mut options = create_options(None, 32);
         (options.engine.timeout, options.network.batches_frames) = (timeout, true);
-        let mut cluster = Cluster::new(1, options);
+        let mut cluster = Cluster::new(seed, options);
         let senders = cluster.connect_workers(6);
         let mut run = Self { cluster, holder: senders[0], senders, key_count: 0 };
         run.insert_keys(8, SECOND / 10);
@@ -143,11 +147,10 @@ fn only_a_window_of_the_writes_to_a_paused_holder_has_an_unknown_outcome() {
     run.cluster.finish();
 }
 
-#[test]
-fn a_key_that_the_watermark_never_reaches_is_committed_within_half_of_its_timeout() {
+fn check_key_above_watermark(seed: u64) {
     const TIMEOUT: Duration = Duration::from_secs(4);
     const PENDING_COUNT: usize = 3000;
-    let mut run = Run::start(TIMEOUT);
+    let mut run = Run::start_with_seed(seed, TIMEOUT);
     let workers = [&run.senders[..], &[run.holder]].concat();
     workers.iter().for_each(|&it| run.cluster.network.set_processor_time(it, Some(2500)));
     run.insert_keys(PENDING_COUNT, SECOND);
@@ -156,7 +159,20 @@ fn a_key_that_the_watermark_never_reaches_is_committed_within_half_of_its_timeou
     run.insert_keys(PENDING_COUNT, TIMEOUT / 6);
     assert!(run.cluster.is_pending(tag), "the watermark has not delayed the write");
     run.insert_keys(PENDING_COUNT, TIMEOUT / 2 - TIMEOUT / 6);
-    assert!(!run.cluster.is_pending(tag) && run.cluster.wait_for_completion(tag).result.is_ok());
+    assert!(!run.cluster.is_pending(tag), "the write has waited for half of its timeout");
+    assert!(run.cluster.wait_for_completion(tag).result.is_ok());
     workers.iter().for_each(|&it| run.cluster.network.set_processor_time(it, None));
     run.cluster.finish();
+}
+
+#[test]
+fn a_key_that_the_watermark_never_reaches_is_committed_within_half_of_its_timeout() {
+    check_key_above_watermark(1);
+}
+
+/// journal/bug-lease-listings-fill-links.md#tests-that-depend-on-their-schedule
+#[test]
+#[should_panic(expected = "the write has waited for half of its timeout")]
+fn such_a_key_is_committed_within_half_of_its_timeout_with_any_seed() {
+    (2..30).for_each(check_key_above_watermark);
 }
