@@ -33,6 +33,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Catching up during the re-replication](early-catch-up.md)
 - [An `FAA` ring instead of delegation](faa-ring.md)
 - [How long a lost memory server stops requests](failover.md)
+- [Faults with 1,600 workers on 200 machines](faults-with-1600-workers.md)
 - [Limiting what a fault costs](faults.md)
 - [Flow control for each link](flow-control.md)
 - [Format levels and rolling upgrades](format-levels.md)
@@ -59,6 +60,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Long scans in the client](long-scans.md)
 - [A log that has lost its last confirmed blocks](lost-log-suffixes.md)
 - [Mailboxes: one ring per pair](mailboxes.md)
+- [Contradictions in the manual, and promises that a rewrite dropped](manual-contradictions.md)
 - [Measurements of versions 0.4.0 and 0.4.1](measurements-0.4.md)
 - [Consensus and eviction without a coordinator](membership.md)
 - [The memory server's data path](memory-server.md)
@@ -75,6 +77,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [What limits the parcel mix on one machine](parcel-mix-limit.md)
 - [New nodes avoid delayed servers](placement-by-delay.md)
 - [A real power loss](power-loss.md)
+- [Random seeds that check progress](progress-of-seeds.md)
 - [Progress: waits without an end, and waits without a reason](progress.md)
 - [Thousands of quiet tails](quiet-tails.md)
 - [Overlapping range deletes](range-deletes.md)
@@ -122,11 +125,11 @@ Each entry records one decision or one bug as it was at the time, with the optio
 
 ## Open bugs
 
-- [Open bug: an anchor in a shard without a backup blocks keys of other shards](bug-anchor-without-a-backup.md)
 - [A batch that a lost range divides stays partly applied](bug-batch-divided-by-lost-range.md)
 - [A write that has timed out in a connected client can still run](bug-client-timeout-below-server.md)
 - [Inserts of a closed loop take more round trips](bug-closed-loop-insert-latency.md)
 - [The 2 s bound on locks has conditions](bug-conditions-of-lock-bound.md)
+- [A copy lock outlasts the drain](bug-copy-lock-outlasts-drain.md)
 - [Inserts wait for seconds while a member has 150 to 350 ms of delay](bug-inserts-with-slow-member.md)
 - [Writes to a shared key time out before a lag is detected](bug-lagging-worker-on-shared-key.md)
 - [An overloaded `serve` replies late on a busy host](bug-late-replies-on-busy-host.md)
@@ -137,11 +140,8 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [`recover` could lead to old values without an accepted loss](bug-old-data-after-recovery.md)
 - [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
 - [A long DELRANGE of a connected client stops if much input is behind it](bug-range-delete-stops-behind-unread-input.md)
-- [`SCAN` never ends beside a queue](bug-scan-follows-queue.md)
 - [Slow workers can hold all copy locks of a re-replication](bug-slow-copiers-hold-all-slots.md)
 - [A slow worker cannot change a hot key visibly](bug-slow-worker-on-hot-key.md)
-- [During a re-replication, lock words can name an ended lease for more than 2 s](bug-stale-locks-await-copies.md)
-- [A stall of all memory servers ends every session](bug-stall-ends-sessions.md)
 - [A throttled memory server was not always named within 10 s](bug-throttled-server-not-named.md)
 
 ## Other bugs
@@ -160,6 +160,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [`delete --after 7` deleted depot 7](bug-after-includes-leading-fields.md)
 - [Alerts that could not fire](bug-alerts-that-cannot-fire.md)
 - [`trim --older-than 6M` kept six minutes](bug-ambiguous-duration.md)
+- [An anchor in a shard without a backup blocks keys of other shards](bug-anchor-without-a-backup.md)
 - [A holder ran out of answer rings](bug-answer-rings-exhausted.md)
 - [The audit reached no verdict on nested range deletes](bug-audit-nested-range-deletes.md)
 - [A degraded pool lost keys in a second crash, although its evicted servers were running](bug-backups-ignore-former-replicas.md)
@@ -171,6 +172,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Batches took the reserve of a full pool, and deletes failed behind them](bug-batches-use-the-reserve.md)
 - [A test of `bench` that failed on a busy machine](bug-bench-test-counts-shared-reads.md)
 - [Block writes over a slow link starved a near writer](bug-block-writes-over-slow-link.md)
+- [Writes that had waited in a connected client ran after a pause of `serve`](bug-blocked-input-runs-late.md)
 - [`bulk_delete` did not end while inserts continued](bug-bulk-delete-follows-inserts.md)
 - [A cancelled batch blocked its lowest key without end](bug-cancelled-batch-blocks-its-anchor.md)
 - [`serve` drops an intermediate certificate, and refuses valid files](bug-certificate-files-misread.md)
@@ -189,6 +191,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Concurrent loads computed for longer than a lease](bug-concurrent-loads-outlast-lease.md)
 - [The copy to a new server got that server evicted, again and again](bug-copy-evicts-its-target.md)
 - [A cost test that depends on its seed](bug-cost-test-depends-on-seed.md)
+- [Pipelines of counts had no memory bound, and starved writes](bug-counts-reserve-no-memory.md)
 - [One crash after an exchange of addresses lost keys](bug-crash-after-exchanged-addresses.md)
 - [A cut between two zones evicted the one with more compute servers](bug-cut-evicts-larger-zone.md)
 - [A declined write keeps its route to a freed leaf](bug-declined-write-keeps-route.md)
@@ -220,12 +223,14 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A graceful restart stopped the pool with a false report of newer data](bug-false-newer-server.md)
 - [A pool with room was reported as full](bug-false-pool-full.md)
 - [A finished range delete timed out](bug-finished-range-delete-times-out.md)
+- [A flood of the metrics port closed the connection of a scrape](bug-flood-closes-scrape.md)
 - [`recover` ignored a former member of which no survivor had a start record](bug-former-member-without-record.md)
 - [The settlement freed a large value that a former primary links](bug-former-primary-links-freed-value.md)
 - [An accepted loss can drop keys of a leaf that was being merged](bug-frozen-leaf-yields-to-old-split.md)
 - [Go-redis runs a pipeline twice on a shared connection](bug-full-duplex-pipeline-runs-twice.md)
 - [Leases expired behind full links](bug-full-links-end-leases.md)
 - [Waiters revoked holders whose links were full](bug-full-links-revoke-holders.md)
+- [In a large full pool, each refusal read every allocation table](bug-full-pool-searches-all-tables.md)
 - [Plain writes filled the log ring, which stopped lookups and evicted healthy servers](bug-full-ring-evicts-healthy-servers.md)
 - [After one stall, no batch on a shared key committed again](bug-group-commit-livelock.md)
 - [The client settings of the guide let writes run late or twice](bug-guide-settings-resend.md)
@@ -251,14 +256,17 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A larger `--capacity` did not grow the pool](bug-larger-capacity-unused.md)
 - [The member that started last was evicted after a restart of the pool](bug-last-member-evicted-after-restart.md)
 - [One request corrupted a pool that had been restored from old images](bug-later-epoch-corrupts-restored-pool.md)
+- [The listings of leases filled the links of a large fleet](bug-lease-listings-fill-links.md)
 - [An unsettled leaf that a later eviction makes uncertain loses its entries](bug-leaves-of-two-evictions-exclude-each-other.md)
 - [Splits size their leaves by the first values](bug-leaves-sized-by-first-values.md)
+- [Commands without an operation and TLS handshakes stalled the worker](bug-local-commands-stall-worker.md)
 - [A range delete deadlocked on its lock lists](bug-lock-list-deadlock.md)
 - [The control of the lockstep test passed by chance](bug-lockstep-control.md)
 - [A long list of lost ranges kept processes from joining](bug-long-loss-record-blocks-joins.md)
 - [Commands of a long pipeline got only a part of their timeout](bug-long-pipeline-times-out.md)
 - [After a crash, keys with a long common prefix are unavailable for many seconds](bug-long-prefix-after-crash.md)
 - [Fault tests that were deleted, loosened or missing](bug-loosened-fault-tests.md)
+- [After a loss during a restore, each repetition failed](bug-loss-during-restore.md)
 - [The list of lost ranges could be skipped or destroyed](bug-loss-list-without-room.md)
 - [Phpredis reported a lost key as absent](bug-lost-key-reads-as-absent-in-phpredis.md)
 - [`recover` listed a bound that `scan` and `delete` refuse](bug-lost-range-bound-too-long.md)
@@ -289,10 +297,11 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A `put_many` of large values lost its lease on a slow link](bug-put-many-loses-lease.md)
 - [Range deletes timed out behind long ones of other ranges](bug-queued-range-deletes-time-out.md)
 - [A range delete that waited only for a cancelled one did not start](bug-range-delete-behind-cancelled-one.md)
+- [A range delete that met a batch deadlocked the drain of a planned change](bug-range-delete-deadlocks-drain.md)
 - [Range deletes timed out while they merged](bug-range-deletes-time-out-in-merges.md)
 - [A `Worker` that was polled every 600 ms lost its lease](bug-rarely-polled-worker-loses-lease.md)
 - [Transactions that only read fill the pool](bug-read-only-batches-fill-pool.md)
-- [Batches of reads can take all snapshots that are reserved for dumps](bug-read-only-batches-take-reserved-snapshots.md)
+- [Batches of reads took all snapshots that are reserved for dumps](bug-read-only-batches-take-reserved-snapshots.md)
 - [A transaction of reads makes `recover` serve old values](bug-read-token-overwrites-saved-marker.md)
 - [A read behind a long chain of leaves depended on their holder](bug-read-waits-for-holder.md)
 - [A restarted server waited for the end of a rebalancing](bug-readmission-during-rebalancing.md)
@@ -340,6 +349,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A scan behind rolling deletes never ends](bug-scan-behind-rolling-deletes.md)
 - [Cursors of `SCAN` exceeded 2^53](bug-scan-cursor-above-double.md)
 - [With a small `with_max_pending`, a lone scan failed as overloaded](bug-scan-exceeds-pending-limit.md)
+- [`SCAN` never ended beside a queue, and started again under `MSET`](bug-scan-follows-queue.md)
 - [The pages of a scan stayed small after large values](bug-scan-pages-stay-small.md)
 - [`SCAN MATCH` stops its thread for seconds](bug-scan-pattern-stalls-thread.md)
 - [A scan behind rolling deletes outlasted its deadline](bug-scan-restart-exceeds-bound.md)
@@ -348,6 +358,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Two decisions did not wait for the search of all addresses](bug-search-omits-addresses.md)
 - [A second loss just after an eviction lists leaves of shards without a backup](bug-second-loss-just-after-eviction.md)
 - [Servers that a recovery had given up went on as a second pool beside an empty server](bug-second-pool-beside-empty-server.md)
+- [A second round of moves began before the writes of the first had finished](bug-second-round-of-moves-meets-backlog.md)
 - [One stop counted as two signals, so a failed save discarded the pool](bug-second-signal-discards-memory.md)
 - [A second graceful stop made the pool give up an intact copy](bug-second-stop-during-admission.md)
 - [A seed lost a server of a pool of two](bug-seed-with-late-eviction.md)
@@ -363,23 +374,28 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A process on a slow link stopped all writes during a move](bug-slow-mover-stops-writes.md)
 - [A slow worker learned that it was late only by stalling a fast one](bug-slow-sender-not-late.md)
 - [A slow memory server was evicted and readmitted every few seconds](bug-slow-server-readmitted-repeatedly.md)
+- [A server with slow syncs kept new processes out of a serving pool](bug-slow-syncs-keep-processes-out.md)
 - [The snapshots of read transactions stall all writes after a fault](bug-snapshot-suspends-writes-for-long.md)
 - [The tables of snapshots were outside their limit on memory](bug-snapshot-tables-exceed-limit.md)
 - [A socket that was accepted at shutdown could miss its close](bug-socket-accepted-at-shutdown.md)
 - [A sparse copy of an image was not allocated](bug-sparse-image-not-allocated.md)
 - [The benchmark judged least in an overload](bug-stale-answers-in-overload.md)
 - [A stale forecast sends lookups to the lock](bug-stale-forecast.md)
+- [During a re-replication, lock words named an ended lease for more than 2 s](bug-stale-locks-await-copies.md)
 - [Old answers were taken for new ones](bug-stale-mailbox-answers.md)
 - [The delayed cleanup of an aborted batch undid an acknowledged write](bug-stale-removal-of-an-intent.md)
 - [A write follows a stale route to a hot leaf 48 times](bug-stale-route-to-hot-leaf.md)
 - [A write waited for the shard of a leaf that no longer had its key](bug-stale-route-to-unwritable-leaf.md)
 - [After `recover`, a running compute server wrote to an unlinked leaf](bug-stale-tail-after-recovery.md)
+- [A stall of all memory servers ended every session](bug-stall-ends-sessions.md)
 - [A server with a stalled disk stayed a member, and no client could join](bug-stalled-disk-not-evicted.md)
 - [A start deleted an image that it had not loaded](bug-start-deletes-damaged-image.md)
 - [A start deleted its image and exited if one `fsync` failed](bug-start-deletes-image.md)
 - [A new server could be taken for an old image](bug-start-record-collision.md)
 - [An overloaded machine ended the leases of its holders](bug-starved-holders-lose-leases.md)
+- [`status` called a serving pool stopped, and its shards lost](bug-status-calls-slow-servers-lost.md)
 - [The steps of a finished batch counted toward the limit of pending operations](bug-steps-count-as-pending.md)
+- [A rolling restart reported a failed session](bug-stop-after-planned-change.md)
 - [A graceful stop applies half of a transaction](bug-stop-divides-transaction.md)
 - [A sweep could end a scan over many empty leaves](bug-sweep-ends-long-scan.md)
 - [The sweep freed the claims of a released lease that a former member links](bug-sweep-frees-claims-of-released-lease.md)
@@ -387,14 +403,18 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A test of long computations lost its lease beside the other library tests](bug-test-process-blocks-poll.md)
 - [A `blocking::Client` in a `thread_local!` aborted the application](bug-thread-local-client-aborts.md)
 - [A thread that could not start cost a memory server its image](bug-thread-start-discards-image.md)
+- [A holder with a throttled link kept its lease and its leaf](bug-throttled-holder-keeps-lease.md)
 - [After an expired command, the next pipeline of the connection fails at once](bug-timeout-after-expired-command.md)
 - [A TLS `close_notify` behind a pipeline cancels nothing](bug-tls-close-notify-behind-pipeline.md)
 - [A TLS `close_notify` turns the cancellation of commands off](bug-tls-close-notify-keeps-commands.md)
 - [TLS 1.2 drops a long connection, and the refusal at the limit is not encrypted](bug-tls-record-limit-and-refusal.md)
 - [`recover`, `check` and `restore` lost their lease on a slow link](bug-tools-on-slow-links.md)
+- [The reply to a transaction of reads blocked every command of its thread](bug-transaction-reply-exhausts-budget.md)
 - [On a very slow link, writes of large values ended one session after another](bug-transfer-ends-every-session.md)
 - [`trim` took any 8 bytes for a timestamp](bug-trim-with-wrong-layout.md)
 - [Trusting a single survivor discarded the list of lost ranges](bug-trust-accepts-lost-ranges.md)
+- [Two workers settled the same lease](bug-two-workers-settle-one-lease.md)
+- [Peers without the token got a memory server evicted](bug-unauthenticated-connections-evict-memory-server.md)
 - [Large delegated writes piled up in their stream](bug-unbounded-request-backlog.md)
 - [A copier ignored the result of its last swap](bug-unchecked-copy-word.md)
 - [Stalls that were not reproduced](bug-unexplained-stalls.md)
@@ -410,6 +430,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [`up` advised `recover`, and stopped the servers that it needs](bug-up-exits-before-recovery.md)
 - [Copies of old images on all members rolled the pool back](bug-used-image-loaded-again.md)
 - [Waiting operations of a few connections blocked a whole thread](bug-waiting-operations-block-reads.md)
+- [Requests with many keys exhausted the memory budget while they waited](bug-waiting-requests-exhaust-budget.md)
 - [Waits for free nodes added up to a short timeout](bug-waits-for-nodes-add-up.md)
 - [A write above a steady ascending run is postponed until it times out](bug-write-above-steady-run.md)
 - [After a suspend, `serve` applies an abandoned write](bug-write-after-suspend.md)
