@@ -16,6 +16,6 @@
 
 Each row is one run of 10 s without a failed command, on a busy host, in a build with `opt-level` 2.
 
-**Cost.** A pipeline of counts of small ranges has 8 in flight instead of 128. While 19 long counts run on a thread, further counts wait, and fail at their timeout.
+**Cost.** A pipeline of counts of small ranges has 8 in flight instead of 128. While 19 long counts run on a thread, further counts wait, and fail at their timeout. An independent, model-run test measured that: with 200 clients that each ran one count at a time, 31% and 53% failed, where none had before. With 100 clients none failed. Pipelines of small counts were 8 to 12 times slower.
 
 **Test.** `pipelines_of_counts_stay_within_the_memory_bound`, which added 353 MiB before.
