@@ -96,6 +96,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Where the slowest inserts through RESP spend their time](resp-tail.md)
 - [Users, roles and the slow log of the RESP server](resp-users.md)
 - [Graceful restarts and old images](restarts.md)
+- [Restoring the weakened fault tests](restored-fault-tests.md)
 - [Returning empty shards](returning-shards.md)
 - [Design review](review.md)
 - [Rounds, busy polling and the placement of processes](rounds.md)
@@ -255,6 +256,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Concurrent swaps of one large value locked its leaf for 8 s](bug-large-value-swaps-lock-leaf.md)
 - [A larger `--capacity` did not grow the pool](bug-larger-capacity-unused.md)
 - [The member that started last was evicted after a restart of the pool](bug-last-member-evicted-after-restart.md)
+- [Late inserts were missing from the density of a run](bug-late-inserts-not-counted.md)
 - [One request corrupted a pool that had been restored from old images](bug-later-epoch-corrupts-restored-pool.md)
 - [The listings of leases filled the links of a large fleet](bug-lease-listings-fill-links.md)
 - [An unsettled leaf that a later eviction makes uncertain loses its entries](bug-leaves-of-two-evictions-exclude-each-other.md)
