@@ -283,10 +283,6 @@ impl Session {
     /// The recoverer stores `id` XOR its own lease id in one of the flags. That is neither a set flag nor,
     /// in a reused slot, the id of a live lease. If the recoverer fails, the next one replaces it.
     async fn acquire_settlement(&self, id: LeaseId) -> bool {
-        // Recoverers that know different slots would choose different flags.
-        if self.list_slots(id).len() < self.get_member_count() {
-            self.directory.refresh_all_tables().await;
-        }
         while !self.check_stage(id, RecoveryStage::Settled).await {
             let slots = self.list_slots(id);
             let Some(&(member, slot)) = slots.get(id.0 as usize % slots.len().max(1)) else {
