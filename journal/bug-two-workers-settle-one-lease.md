@@ -1,4 +1,4 @@
-# Open: two workers settle the same lease
+# Two workers settled the same lease
 
 **Found by** the restoration of `a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf`, which had been changed to accept it.
 
@@ -8,4 +8,6 @@
 
 **Failed fix.** A recoverer that knew fewer slots than the pool has members listed all lease tables first. The strict test then passed, but with 200 workers the insert p99 after the loss of a server was 455 ms, so `a_killed_memory_server_costs_seconds_and_is_readmitted_under_load` failed.
 
-**Test.** The test accepts the attempts of a second recoverer. Its strict form counts 35.
+**Fix.** A recoverer first lists the tables that its session has never listed.
+
+**Test.** That test again allows no attempt of the second worker. It counted 35 without the fix.

@@ -1,13 +1,13 @@
 # Restoring the weakened fault tests
 
-Fifteen fault tests had been relaxed, deleted or disabled, and nobody had checked that. This entry covers eleven of them, and a test that ignored a result. Each was first run in its old form. Two then showed a bug, which is fixed, and one needed a shorter wait. Two more bugs stay open.
+Fifteen fault tests had been relaxed, deleted or disabled, and nobody had checked that. This entry covers eleven of them, and a test that ignored a result. Each was first run in its old form. Three then showed a bug, which is fixed, and one needed a shorter wait. One more bug stays open.
 
 | Test | Old form | Relaxed form, and its commit | What failed in the old form | Today's form |
 | --- | --- | --- | --- | --- |
 | `a_writer_finishes_the_copy_of_a_killed_copier` | No unknown outcome | 16 after the crash of a machine, `d8dfa40e` | Nothing. The [bug](bug-copy-lock-outlasts-drain.md) now needs a second command, and is open. | The old form, and an expected failure for that bug |
 | `a_rolling_restart_under_load_fails_no_request` | No session fails, in 6 seeds | No such check, `c3a2969c` | Seed 10 of 12, by a [bug](bug-stop-after-planned-change.md) | That check in 12 seeds |
 | `a_group_on_the_target_of_a_move_is_not_rolled_forward` | A seeded bug of that rule | No seeded bug, `c3a2969c` | The rule is gone, since a mirror takes every commit. The successor catches none of three existing bugs. | **Replaced.** `a_write_that_the_primary_loses_during_a_move_reaches_the_new_replica` reads the write from the former mirror, and catches `roll-forward-skips-mirrors`. The successor stays. |
-| `a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf` | No further attempt | Any number after a repair, `f8140582` | 35 attempts, by a [bug](bug-two-workers-settle-one-lease.md) that is open | The relaxed form |
+| `a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf` | No further attempt | Any number after a repair, `f8140582` | 35 attempts, by a [bug](bug-two-workers-settle-one-lease.md) | The old form |
 | `seeds_catch_an_old_or_incomplete_image`, `seeds_catch_a_log_that_lacks_what_clients_have_seen` | The general seeds catch `trust-old-image`, `reply-before-sync` and `read-without-stamp`. | Only scripted scenarios do, `5067f8ee` | A search for the first had not ended after 5 minutes on two busy threads. The others were not searched. | **Replaced.** `random_plans_catch_*` in `durability.rs` take the cluster and the workload of a seed, with up to 64 workers, and inject the relevant fault at a random time. They caught the bugs with seeds 0, 1 and 9, which pass without them. |
 | `check_zone_fault` | The zone returns, and the pool has its reserve. | It stays out, `34949d12` | Nothing | The old form, with the later check that no shard is degraded. Each of the four tests took about 100 s on a busy machine. |
 | `no_remembered_tail_or_forecast_leads_to_a_removed_leaf` | It catches `keep-reset-images`. | It needs that and a kept cache, `34949d12` | None of 60 seeds catches either bug alone. Workers no longer keep pointers to their tails, so either rule suffices. | **Replaced.** It also requires that either rule suffices. `random_losses_catch_each_seeded_bug` catches the new `keep-cache-after-recovery`, and two scripted tests catch `keep-reset-images`. |

@@ -283,6 +283,10 @@ impl Session {
     /// The recoverer stores `id` XOR its own lease id in one of the flags. That is neither a set flag nor,
     /// in a reused slot, the id of a live lease. If the recoverer fails, the next one replaces it.
     async fn acquire_settlement(&self, id: LeaseId) -> bool {
+        // Recoverers that know different slots would choose different flags.
+        let members = 0..self.get_member_count();
+        let unlisted = members.filter(|&it| self.directory.get_listing_count(it) == 0);
+        join_all(unlisted.map(|it| self.directory.refresh_table(it))).await;
         while !self.check_stage(id, RecoveryStage::Settled).await {
             let slots = self.list_slots(id);
             let Some(&(member, slot)) = slots.get(id.0 as usize % slots.len().max(1)) else {

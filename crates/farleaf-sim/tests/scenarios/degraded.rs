@@ -317,10 +317,7 @@ fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
         let initial_count = count_attempts(&cluster);
         cluster.run_for(Duration::from_secs(5));
         let attempt_count = count_attempts(&cluster) - initial_count;
-        // The loader may have taken over the settlement of the merger's lease, which retries its repairs.
-        let events = cluster.network.get_fabric(loader).get_event_counts();
-        let is_recoverer = events.contains_key("linked_node_repaired");
-        assert!(attempt_count == 0 || is_recoverer, "commit_count is {commit_count}");
+        assert_eq!(attempt_count, 0, "commit_count is {commit_count}");
         total_count += initial_count;
         event.observe_network(&cluster.network);
         cluster.check_history();
