@@ -17,7 +17,7 @@ Where two pages disagree, the product should keep the stronger promise. No row b
 | Only a write in its commit has an unknown outcome | So can a delegated one, and RESP has two more cases. | The guide names all of them. |
 | Deletes go on in a full pool | On real processes, 40 of 40 transactions of two deletes were refused in a full pool. | Both pages say that deletes outside a batch go on. A batch stores an envelope for each key, and [must not take the reserve](bug-batches-use-the-reserve.md). |
 | A memory server has four verbs and a few calls | It also has snapshots and a redo log. | Its page and the README say so. |
-| 15 million operations per second on 12 memory servers | The sizing needs 15, and the runs had 24. | The pages agree with each other, and the README says that the goal is not met. |
+| 15 million operations per second on 12 memory servers | The sizing needs 16, and the runs had 24. | The pages agree with each other, and the README says that the goal is not met. |
 | The memory limit is the capacity plus 1 GiB | Snapshots take half of the spare memory by default. | The rule is 2 GiB, which the manifest already had. |
 | A reader takes no lock, and cannot starve | It takes one after repeated misses, and rolling deletes can delay it. | The page has both exceptions, and links S9. |
 | Text keys cost as much as binary ones, and a late holder catches up | Only lookups do, and only below the rate of one core. | These are entries of the changelog, whose limits are L7, L10 and L12. |
@@ -35,3 +35,28 @@ Where two pages disagree, the product should keep the stronger promise. No row b
 | Every change passes 2,000 seeds | Dropped | Restored. CI runs them. |
 | A pool resumes by itself beside an empty member, if the others have restarted or it has only two | It needs `recover`. | That stays, because it [served old data](bug-second-pool-beside-empty-server.md) or [formed two pools](bug-exchanged-addresses.md). The changelog has both. |
 | A dump succeeds however much changes, and a stream survives a lost server | Only with `--no-snapshot` | That stays, because the dump [would look consistent and not be](snapshots.md). The changelog has it. |
+
+## A second reading, at `de21f7a8`
+
+**Found by** an independent, model-run reading of the whole manual. It compared the pages with each other, with the constants in the source and with the release build. On real processes it followed the quick start, the tutorial, the deployment steps, the users and TLS, the runbook for lost ranges, and the rolling upgrade from `55b4b4f5`. All of those worked, and the documented options, metric names, limits and exit statuses that it tried were right. No finding needed a change of the code.
+
+| Subject | Disagreement | Outcome |
+| --- | --- | --- |
+| The commits of the headline figures | `7d32a152` and three others are not in the history. | The README and the benchmarks say that `bcab2b16` contains them. |
+| Figures without a commit | Several sections fell under a default of `b4c00d9`, which had neither TLS nor batches. | Each names its commit, or a development build where the hash was not recorded. The figures of 0.4.1 and of a model without a method are removed. |
+| The simulated counts | The page had 1.2 verbs, 5.6 dependent frames and 517 bytes for Poisson timestamps. | Measured again: 1.4, 5.9 and 524. The parcel mix has 384 bytes instead of 383. |
+| 5M with the redo log | Only the README had it. | The benchmarks have the row again. |
+| The goal of 12 memory servers | The README gave only the rate and the latency as missed. | It says that 12 sustained at most 12M. |
+| The sizing example | Its formula gives 15.1 servers, and it said 15. It also omitted the bytes of 1,600 workers. | It says 16, and links L17. |
+| Open bugs | The README named only some of those without a loss. | Each group names all of its ids. |
+| Upgrade steps | The changelog lacked the new status of `status`, the fields of `Status`, the variants of `ChangeError`, the limit of 24 snapshots, `UNKNOWN` for go-redis, the tables of snapshots, the cgroup limit, the reserve of `add --replace`, and a removed event. | Added. |
+| No release may be skipped | The same page upgrades 0.5.0 directly. | The rule is for upgrades without a stop. |
+| Safety depends on no clock | The design overview lacked the two exceptions. | It links them. |
+| A full link ends no lease | S13 | The design page and the changelog link it. |
+| `--threads` of a memory server | The reference advises the default on virtual machines, and the manifest fixed four. | The manifest uses the default. |
+| The tutorial expects an empty line from `RANGE` | `redis-cli` prints `(nil)` on a terminal. | Corrected. |
+| Limits that only the journal had | A relay can [guess the token](tls.md) despite TLS, and a pool of two releases can [wait for a worker](format-levels.md). | The manual has both. |
+
+Two promises stay weaker without a proof that no fix is possible: an unknown outcome is not promised to be settled within 2 s of a crash, and a full pool refuses a batch of deletes (A22).
+
+The certificate chains, the alerts and the examples passed the scripts that had first shown their bugs. The script for a larger `--capacity` passes only with the `add` that the manual now names: without it the pool does not grow, and `status` does not mention the unused capacity.

@@ -71,7 +71,6 @@ spec:
             - --listen=0.0.0.0:7400
             - --metrics=0.0.0.0:9401
             - --capacity=56GiB
-            - --threads=4
             - --zone=$(ZONE)
             - --data-dir=/var/lib/farleaf
             - --token-file=/etc/farleaf/token
