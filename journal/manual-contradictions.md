@@ -38,7 +38,7 @@ Where two pages disagree, the product should keep the stronger promise. No row b
 
 ## A second reading, at `de21f7a8`
 
-**Found by** an independent, model-run reading of the whole manual. It compared the pages with each other, with the constants in the source and with the release build. On real processes it followed the quick start, the tutorial, the deployment steps, the users and TLS, the runbook for lost ranges, and the rolling upgrade from `55b4b4f5`. All of those worked, and the documented options, metric names, limits and exit statuses that it tried were right. No finding needed a change of the code.
+**Found by** an independent, model-run reading of the whole manual. It compared the pages with each other, with the constants in the source and with the release build. On real processes it followed the quick start, the tutorial, the deployment steps, the users and TLS, the runbook for lost ranges, and the rolling upgrade from `55b4b4f5`. All of those worked, and the documented options, metric names, limits and exit statuses that it tried were right. The only finding in the code is the help of `bench plot`, whose default label no longer has a write mode.
 
 | Subject | Disagreement | Outcome |
 | --- | --- | --- |
@@ -59,4 +59,4 @@ Where two pages disagree, the product should keep the stronger promise. No row b
 
 Two promises stay weaker without a proof that no fix is possible: an unknown outcome is not promised to be settled within 2 s of a crash, and a full pool refuses a batch of deletes (A22).
 
-The certificate chains, the alerts and the examples passed the scripts that had first shown their bugs. The script for a larger `--capacity` passes only with the `add` that the manual now names: without it the pool does not grow, and `status` does not mention the unused capacity.
+The certificate chains, the limits of TLS, the alerts and the examples passed the scripts that had first shown their bugs. A TLS 1.2 client with only AES-GCM was closed near the record limit, with 5,000 increments acknowledged and 5,000 applied. The script for a larger `--capacity` passes only with the `add` that the manual now names: without it the pool does not grow, and `status` does not mention the unused capacity.
