@@ -204,6 +204,19 @@ pub async fn swap_restore_state(
     Ok(is_swapped)
 }
 
+/// Ends the current epoch, and with it every session. The configuration stays the same.
+pub async fn advance_epoch(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<(), AdminError> {
+    let (joiner, first_epoch) = (Joiner::new(fabric.clone(), addresses.to_vec()), OnceCell::new());
+    let plan_step = async |lease: &Lease| {
+        let configuration = &lease.configuration;
+        Ok(match configuration.epoch == *first_epoch.get_or_init(|| configuration.epoch) {
+            true => Step::Propose(Change::SetRestoreState(configuration.restore)),
+            false => Step::Done,
+        })
+    };
+    run_steps(&joiner, plan_step).await
+}
+
 /// Returns whether the new server is a member, and `old_address` is not another name of a member.
 /// After a success the caller stops the server at `old_address`.
 async fn is_replaced(

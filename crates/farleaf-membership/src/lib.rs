@@ -56,7 +56,7 @@ mod zoning;
 
 pub use self::contact::{get_worker_tag, sleep_randomly};
 pub use admin::{
-    add_server, drain_server, force_drain_server, join_with_timeout, replace_server,
+    add_server, advance_epoch, drain_server, force_drain_server, join_with_timeout, replace_server,
     restore_backups, swap_restore_state,
 };
 pub use avoidance::Avoidance;

@@ -195,7 +195,7 @@ impl Engine {
             statistics: RefCell::default(),
             options,
         });
-        let phase = start_joining(&joiner, &worker);
+        let phase = start_joining(&joiner, &worker, false);
         Self {
             fabric,
             joiner,
@@ -506,7 +506,7 @@ impl Engine {
         self.is_superseded =
             matches!(&self.phase, Phase::Running(session) if session.control.is_superseded.get());
         self.attach_lookups(|_| true);
-        self.phase = start_joining(&self.joiner, &self.worker);
+        self.phase = start_joining(&self.joiner, &self.worker, true);
         self.waiting.replace_requests(self.worker.pending.reset_running());
         self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
     }
@@ -630,7 +630,7 @@ impl Engine {
     }
 }
 
-fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
+fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>, is_rejoin: bool) -> Phase {
     let (joiner, worker) = (joiner.clone(), worker.clone());
     Phase::Joining(Box::pin(async move {
         loop {
@@ -638,8 +638,10 @@ fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
             if let Ok(lost_ranges) = worker.loss_record.load_ranges(&lease).await {
                 let access = worker.options.restore;
                 let lost_ranges = lost_ranges.filter(|_| !access.enters_lost_ranges);
-                let (awaits_restore, level) =
-                    (!access.is_permitted(&lease.configuration), lease.configuration.level);
+                let (awaits_restore, level) = (
+                    !access.is_permitted(&lease.configuration, is_rejoin),
+                    lease.configuration.level,
+                );
                 worker.pending.set_refusals(lost_ranges, awaits_restore, level);
                 return lease;
             }

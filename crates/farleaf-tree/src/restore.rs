@@ -24,6 +24,8 @@ pub struct RestoreAccess {
     /// Requests run while the last [`Repair`](farleaf_membership::Repair) has this owner, and the pool has lost
     /// nothing since that began.
     pub repair_owner: Option<NonZeroU32>,
+    /// Requests run only in the first session of the worker, so the end of its lease fences it for good.
+    pub is_single_session: bool,
     /// Requests for lost ranges run, although their loss is not accepted.
     pub enters_lost_ranges: bool,
     /// Loads store only the keys that are absent.
@@ -31,14 +33,15 @@ pub struct RestoreAccess {
 }
 
 impl RestoreAccess {
-    /// Returns whether the requests of the worker may run in the epoch of `configuration`.
-    pub(crate) fn is_permitted(&self, configuration: &Configuration) -> bool {
+    /// Returns whether the requests of the worker may run in a session in the epoch of `configuration`.
+    pub(crate) fn is_permitted(&self, configuration: &Configuration, has_rejoined: bool) -> bool {
         let repair = configuration.restore.get_repair();
         let owns_repair = repair.owner == self.repair_owner
             && repair.loss_epoch == configuration.salvage_epoch.0 as u32
             && configuration.loss_record.is_some();
         configuration.restore.phase.get_owner() == self.owner
             && (self.repair_owner.is_none() || owns_repair)
+            && !(self.is_single_session && has_rejoined)
     }
 }
 

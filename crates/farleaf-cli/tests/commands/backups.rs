@@ -3,14 +3,14 @@
 mod drills;
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
 use farleaf::{Options, admin};
-use farleaf_launcher::{MemorySettings, Node, list_addresses};
+use farleaf_launcher::{MemorySettings, Node, Process, list_addresses};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -47,6 +47,10 @@ impl Site {
         let client = self.pool.connect_client();
         client.put_many(entries).unwrap();
         client.close();
+    }
+
+    fn get_options(&self) -> Options {
+        Options::new(list_addresses(&self.pool.nodes)).with_timeout(TIMEOUT)
     }
 
     fn list_data_directories(&self) -> Vec<PathBuf> {
@@ -585,6 +589,66 @@ fn a_restore_that_is_abandoned_stores_no_further_entry() {
     target.expect_refusal("restore --abandon", "no unfinished restore");
     target.write_file("index.dump", dump);
     target.expect_refusal("restore index.dump", "--overwrite");
+}
+
+/// The input of the earlier restore stalls before its first byte or after its second block. Its process keeps running.
+#[test]
+fn an_overwriting_restore_stores_nothing_after_a_later_one() {
+    let (old_entries, new_entries) = (create_entries(8000, 1000), create_entries(8000, 2));
+    let site = Site::start(3, &old_entries);
+    site.run("dump old.dump");
+    site.store_entries(&new_entries);
+    site.run("dump new.dump");
+    let (dump, options) = (site.read_file("old.dump"), site.get_options());
+    for stall_offset in [0, 4 << 20] {
+        let (head, tail) = dump.split_at(stall_offset);
+        let stall = InputStall(Some(|| drop(site.run("restore --overwrite new.dump"))));
+        let restore_options = admin::RestoreOptions { overwrite: true, ..Default::default() };
+        let input = head.chain(stall).chain(tail);
+        let result = admin::restore_from_reader(&options, input, &restore_options, drop);
+        site.assert_entries(&new_entries);
+        assert!(matches!(result, Err(admin::AdminError::Fenced)), "{result:?}");
+    }
+}
+
+/// An empty input whose first read calls the function.
+struct InputStall<F>(Option<F>);
+
+impl<F: FnOnce()> Read for InputStall<F> {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        self.0.take().into_iter().for_each(|function| function());
+        Ok(0)
+    }
+}
+
+#[test]
+fn a_restore_among_clients_stores_nothing_after_a_pause_beyond_its_lease() {
+    let mut site = Site::start(4, &create_entries(8000, 1000));
+    site.run("dump index.dump");
+    drop(site.lose_servers("lost.json"));
+    site.run("recover --accept-loss");
+    let dump = site.read_file("index.dump");
+    for arguments in ["--overwrite", "--ranges lost.json --fill-absent"] {
+        let mut command = site.create_command(&format!("restore {arguments} -"));
+        command
+            .stdin(Stdio::piped())
+            .stderr(fs::File::create(site.directory.path().join("log")).unwrap());
+        let mut restore = Process::spawn(command).unwrap();
+        let mut input = restore.take_input().unwrap();
+        // The restore reads its fourth block only after it has stored its second.
+        input.write_all(&dump[..4 << 20]).unwrap();
+        restore.pause();
+        // The servers end a lease after 1 s without a heartbeat.
+        thread::sleep(Duration::from_millis(2500));
+        site.run("delete --all");
+        restore.resume();
+        input.write_all(&dump[4 << 20..]).ok();
+        drop(input);
+        let status = restore.wait_for_exit().unwrap();
+        site.assert_entries(&Entries::new());
+        let log = String::from_utf8(site.read_file("log")).unwrap();
+        assert!(status.code() == Some(1) && log.contains("its lease has ended"), "{log}");
+    }
 }
 
 /// Each stall of all servers ends the leases of the restore while a chunk is in flight, and so does the eviction.

@@ -102,6 +102,12 @@ pub enum AdminError {
         "the restore is incomplete, because another one has taken the pool over or abandoned it"
     )]
     Superseded,
+    /// A restore into a pool that serves clients has lost a lease. It stores nothing after that.
+    #[error(
+        "the restore is incomplete, because its lease has ended: it was paused or cut off, the members have \
+         changed, or another restore has begun. A repetition also replaces what has been written since"
+    )]
+    Fenced,
     /// A recovery has found a loss during the restore.
     #[error(
         "the restore is incomplete, because the pool has lost data meanwhile. Run `farleaf recover`, and \

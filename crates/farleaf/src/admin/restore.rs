@@ -17,7 +17,7 @@ use super::dump_target::require_regular_file;
 use super::restarts::RestartingLoader;
 use super::restore_plan::RestorePlan;
 use super::restore_target::{RestoreOptions, RestoreTarget};
-use super::{AdminError, DumpSize, connect_for_bulk_transfer, describe_file_error};
+use super::{AdminError, DumpSize, describe_file_error};
 use crate::{Cause, Client, Error, Options};
 
 /// With the usual packing, restored entries take up to this many times the nodes that they came from.
@@ -48,7 +48,7 @@ pub fn restore(
 }
 
 /// As [`restore`], with `restore_options` for a pool that is in use. The result counts the entries
-/// that it has stored.
+/// that it has stored. While other clients may write the same keys, a lost lease ends it with [`AdminError::Fenced`].
 pub fn restore_with_options(
     options: &Options,
     path: &Path,
@@ -106,7 +106,7 @@ pub fn restore_from_reader(
     let origin = reader.origin.filter(|_| restore_options.ranges.is_none());
     let byte_count = origin.map_or(0.0, |it| it.node_bytes as f64 * MAX_USUAL_GROWTH) as u64;
     let plan = RestorePlan::new(&target.options, |_| Ok(byte_count))?;
-    let client = connect_for_bulk_transfer(plan.options.with_threads(1))?;
+    let client = target.connect_loader(plan.options.with_threads(1))?;
     let (mut loader, mut size) =
         (RestartingLoader::new(client.as_async(), true), DumpSize::from(reader.position));
     size.entry_count = 0;
@@ -119,10 +119,10 @@ pub fn restore_from_reader(
     for (entries, byte_count) in first_blocks.chain(iter::from_fn(read_block)) {
         let entries = entries.map_err(AdminError::InterruptedInput)?;
         size = DumpSize { entry_count: size.entry_count + entries.len() as u64, byte_count };
-        block_on(loader.submit_chunk(entries)).map_err(AdminError::Load)?;
+        block_on(loader.submit_chunk(entries)).map_err(|it| target.describe_load_error(it))?;
         report_progress(size);
     }
-    block_on(loader.wait_for_chunk()).map_err(AdminError::Load)?;
+    block_on(loader.wait_for_chunk()).map_err(|it| target.describe_load_error(it))?;
     drop(loader);
     drop(client);
     let entry_count = target.finish_restore(size.entry_count)?;
@@ -214,7 +214,7 @@ impl DumpFile<'_> {
         blocks: &[Range<Position>],
         mut report_block: impl FnMut(u64),
     ) -> Result<(), AdminError> {
-        let client = connect_for_bulk_transfer(options)?;
+        let client = self.target.connect_loader(options)?;
         let ranges = Vec::from_iter(blocks.chunks(blocks.len().div_ceil(range_count).max(1)));
         let loader_count = ranges.len();
         let queue = &Mutex::new(RangeQueue { ranges, loader_count, has_failed: false });
@@ -281,9 +281,9 @@ impl DumpFile<'_> {
         let mut next_entries = read_block(blocks.first())?;
         while let Some(entries) = next_entries.filter(|_| !queue.lock().unwrap().has_failed) {
             let entry_count = entries.len() as u64;
-            loader.submit_chunk(entries).await.map_err(AdminError::Load)?;
+            loader.submit_chunk(entries).await.map_err(|it| self.target.describe_load_error(it))?;
             next_entries = read_block(blocks.get(1))?;
-            loader.wait_for_chunk().await.map_err(AdminError::Load)?;
+            loader.wait_for_chunk().await.map_err(|it| self.target.describe_load_error(it))?;
             *blocks = &blocks[1..];
             progress.send(Ok(entry_count)).ok();
         }

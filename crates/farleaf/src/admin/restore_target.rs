@@ -3,11 +3,14 @@
 //! A delete leaves no trace, so no comparison with the entries of a pool can tell whether a restore
 //! would undo one. A restore therefore writes where no client can have written: in a new pool, from
 //! which it excludes the other clients until it ends, or in lost ranges.
+//!
+//! If the operator lets it write among other clients, it has no owner id that a later restore could take over. Such
+//! a restore begins a new epoch, which ends the leases of all earlier ones, and stops when a lease of its own ends.
 
 use std::io;
 use std::num::NonZeroU32;
 
-use farleaf_membership::{Repair, RestorePhase, RestoreState, swap_restore_state};
+use farleaf_membership::{Repair, RestorePhase, RestoreState, advance_epoch, swap_restore_state};
 use farleaf_tree::{KeyRange, KeyRangeSet, PoolHistory, RecoveryReport};
 use futures::{StreamExt, TryStreamExt, stream};
 use futures_lite::future::block_on;
@@ -18,7 +21,7 @@ use super::restarts::repeat_request;
 use super::{
     AdminError, connect_for_bulk_transfer, read_pool_history, retry_until_timeout, run_on_fabric,
 };
-use crate::{Client, ConnectError, Error, Options};
+use crate::{Cause, Client, ConnectError, Error, Options, blocking};
 
 /// The number of ranges that are deleted or counted at a time.
 const RANGE_CONCURRENCY: usize = 32;
@@ -29,7 +32,8 @@ pub struct RestoreOptions {
     /// Restore only the keys in these lost ranges. By default their loss must not be accepted yet, and the file
     /// must not be older than one that has filled them.
     pub ranges: Option<LossReport>,
-    /// Replace existing values and bring deleted keys back, also while other clients use the pool.
+    /// Replace existing values and bring deleted keys back, also while other clients use the pool. In such a
+    /// pool, the restore fails with [`AdminError::Fenced`] instead of resuming. So does one with `fill_absent`.
     pub overwrite: bool,
     /// With `ranges`, store the absent keys, even if they have been deleted since the file was written.
     pub fill_absent: bool,
@@ -183,6 +187,8 @@ pub(super) struct RestoreTarget {
     repair: Option<RepairPlan>,
     /// The number of entries in the ranges of `repair` before its load, if they keep their values.
     kept_entry_count: Option<u64>,
+    /// In a pool that serves other clients, the client whose lease spans the whole restore.
+    lease_holder: Option<blocking::Client>,
 }
 
 impl RestoreTarget {
@@ -191,7 +197,8 @@ impl RestoreTarget {
         drop(connect_for_bulk_transfer(options.clone().with_threads(1))?);
         let (options, history) = (options.clone(), read_pool_history(options)?);
         let restore_options = restore_options.clone();
-        Ok(Self { options, restore_options, history, repair: None, kept_entry_count: None })
+        let (repair, kept_entry_count, lease_holder) = (None, None, None);
+        Ok(Self { options, restore_options, history, repair, kept_entry_count, lease_holder })
     }
 
     /// Connects, and takes exclusive use of a new pool at once. Until a restore has finished, its clients would read
@@ -205,7 +212,49 @@ impl RestoreTarget {
         if restore_options.ranges.is_none() && !is_written && restore.phase == RestorePhase::Idle {
             target.claim_pool()?;
         }
+        let RestoreOptions { ranges, overwrite, fill_absent } = restore_options;
+        let shares_keys = match ranges {
+            Some(_) => (*overwrite || *fill_absent) && target.history.lost_ranges.is_empty(),
+            None => *overwrite,
+        };
+        if shares_keys && target.history.restore.phase == RestorePhase::Idle {
+            target.fence_earlier_restores()?;
+        }
         Ok(target)
+    }
+
+    /// Begins a new epoch, and takes the lease without which this restore stores nothing.
+    fn fence_earlier_restores(&mut self) -> Result<(), AdminError> {
+        retry_until_timeout(&self.options, || run_on_fabric(&self.options, advance_epoch))?;
+        let options = self.options.clone().with_threads(1);
+        self.lease_holder = Some(connect_for_single_session(options)?);
+        Ok(())
+    }
+
+    /// Connects the client that stores the entries.
+    pub(super) fn connect_loader(&self, options: Options) -> Result<blocking::Client, AdminError> {
+        let Some(lease_holder) = &self.lease_holder else {
+            return connect_for_bulk_transfer(options);
+        };
+        // A thread that joins later would have a lease that this check does not cover.
+        let thread_count = options.thread_count;
+        let client = connect_for_single_session(options.with_threads(thread_count))?;
+        match lease_holder.get("key") {
+            Ok(_) | Err(Error::DataLost) => Ok(client),
+            Err(error) => Err(self.describe_load_error(error)),
+        }
+    }
+
+    /// Converts the failure of a request of [`RestoreTarget::connect_loader`].
+    pub(super) fn describe_load_error(&self, error: Error) -> AdminError {
+        match error {
+            Error::NotApplied(Cause::Restoring) | Error::Incomplete(Cause::Restoring)
+                if self.lease_holder.is_some() =>
+            {
+                AdminError::Fenced
+            }
+            error => AdminError::Load(error),
+        }
     }
 
     fn count_lost_entries(&self, ranges: &KeyRangeSet) -> Result<u64, AdminError> {
@@ -348,6 +397,11 @@ impl Drop for RestoreTarget {
             );
         }
     }
+}
+
+fn connect_for_single_session(mut options: Options) -> Result<blocking::Client, AdminError> {
+    options.engine.restore.is_single_session = true;
+    connect_for_bulk_transfer(options)
 }
 
 fn sum_over_ranges(
