@@ -9,3 +9,13 @@
 **Fix.** The cluster binds the port again without listening, so connections are still refused.
 
 **Test.** The same 60 loops, of which no run fails.
+
+## The launcher
+
+**Found by** one failure of a rollback drill, in which a restarted server reported "Address already in use".
+
+**Cause.** The launcher let each server take an ephemeral port, which was free while that server was down. Any connection or listener on the host could get it. The same held for `bench` and for `up --base-port=0`.
+
+**Fix.** The launcher binds the port first, without listening, and keeps that socket as long as the node exists. The tests of the command line that choose ports below the ephemeral range now keep such sockets too, since two test processes could choose the same port.
+
+**Test.** `the_ephemeral_port_of_a_killed_node_stays_reserved_for_its_restart`

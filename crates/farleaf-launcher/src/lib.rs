@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use farleaf_fabric::Zone;
+use farleaf_socket::BoundSocket;
 
 pub use machine_memory::{MachineMemory, measure_machine_memory};
 pub use process::{Process, StopMode, get_cpu_seconds};
@@ -103,6 +104,7 @@ impl Launcher {
     }
 
     /// Starts `count` memory servers on consecutive ports from `base_port`, or on ephemeral ports.
+    /// An ephemeral port stays reserved until its [`Node`] is dropped.
     pub fn start_memory_servers(
         &self,
         count: usize,
@@ -175,12 +177,16 @@ impl Launcher {
         for index in 0..count {
             let port = base_port.map_or(Ok(0), |base| u16::try_from(usize::from(base) + index));
             let port = port.context("the base port plus the node count exceeds 65535")?;
+            let reservation =
+                (port == 0).then(|| BoundSocket::bind("127.0.0.1:0", None)).transpose()?;
+            let port = reservation.as_ref().map_or(port, |socket| socket.get_address().port());
             let arguments = get_arguments(index);
-            starting.push((self.spawn_node(&arguments, &format!("127.0.0.1:{port}"))?, arguments));
+            let node = self.spawn_node(&arguments, &format!("127.0.0.1:{port}"))?;
+            starting.push((node, arguments, reservation));
         }
-        let wait_for_node = |(node, arguments): (StartingNode, Vec<String>)| {
+        let wait_for_node = |(node, arguments, _reservation): (StartingNode, Vec<String>, _)| {
             let (process, address) = node.wait_until_listening(&arguments)?;
-            Ok(Node { launcher: self.clone(), arguments, address, process })
+            Ok(Node { launcher: self.clone(), arguments, address, process, _reservation })
         };
         starting.into_iter().map(wait_for_node).collect()
     }
@@ -231,6 +237,8 @@ pub struct Node {
     arguments: Vec<String>,
     address: String,
     process: Process,
+    /// The kernel gives the ephemeral port of this socket to no other, even while the process is down.
+    _reservation: Option<BoundSocket>,
 }
 
 impl Node {

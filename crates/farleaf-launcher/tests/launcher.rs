@@ -1,13 +1,16 @@
 //! The launcher, with a shell script as the server.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use farleaf_launcher::{Launcher, Node, Process, list_addresses};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketType};
 
-/// Prints its `--listen` argument, with the process id in place of port 0.
-const SERVER_SCRIPT: &str = r#"echo "listening on $2" | sed "s/:0$/:$$/"; exec sleep 60"#;
+/// Prints its `--listen` argument.
+const SERVER_SCRIPT: &str = r#"echo "listening on $2"; exec sleep 60"#;
 
 fn start_nodes(script: &str, count: usize, base_port: Option<u16>) -> anyhow::Result<Vec<Node>> {
     Launcher::new("sh").start_nodes(count, &["-c", script, "sh"].map(String::from), base_port)
@@ -49,6 +52,18 @@ fn node_pauses_resumes_restarts_and_ends_on_drop() {
     assert!(get_state(second_id).is_some());
     drop(node);
     assert_eq!(get_state(second_id), None);
+}
+
+/// A bind without `SO_REUSEADDR` succeeds exactly if the kernel could assign the port to another socket.
+#[test]
+fn the_ephemeral_port_of_a_killed_node_stays_reserved_for_its_restart() {
+    let mut node = start_nodes(SERVER_SCRIPT, 1, None).unwrap().remove(0);
+    node.kill();
+    let address: SocketAddr = node.get_address().parse().unwrap();
+    let socket = net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    assert_eq!(net::bind(socket, &address), Err(Errno::ADDRINUSE));
+    assert_eq!(TcpStream::connect(address).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    farleaf_socket::bind_listener(node.get_address(), None).unwrap();
 }
 
 #[test]

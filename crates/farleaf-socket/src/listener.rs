@@ -11,6 +11,7 @@ use socket2::{Domain, Type};
 const BACKLOG: i32 = 65_535;
 
 /// A socket that has its port and refuses connections, for a server that is still starting.
+#[derive(Debug)]
 pub struct BoundSocket {
     socket: socket2::Socket,
     address: SocketAddr,

@@ -83,18 +83,20 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
 }
 
 /// Returns the first of `count` consecutive free loopback ports. They are below the ephemeral range,
-/// so no outgoing connection takes one before the server listens or while it restarts.
+/// so no outgoing connection takes one before the server listens or while it restarts. They stay reserved until
+/// this process ends, so no test of another process takes one either.
 pub fn find_free_ports(count: u16) -> u16 {
     // No two tests of this process get the same port.
     static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(10_000..31_000).into());
-    // The socket does not listen, since a child of another test has a copy of it until its `exec`.
-    let is_free = |port| {
+    // A bind without `SO_REUSEADDR` fails beside another reservation. With that option, a server can then listen.
+    let reserve_port = |port| {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let is_bound = socket.bind(&SocketAddr::from(([127, 0, 0, 1], port)).into()).is_ok();
         socket.set_reuse_address(true).unwrap();
-        socket.bind(&SocketAddr::from(([127, 0, 0, 1], port)).into()).is_ok()
+        is_bound.then(|| std::mem::forget(socket)).is_some()
     };
     let mut candidates = std::iter::repeat_with(|| NEXT_PORT.fetch_add(count, Ordering::Relaxed));
-    candidates.find(|&first| (first..first + count).all(is_free)).unwrap()
+    candidates.find(|&first| (first..first + count).all(reserve_port)).unwrap()
 }
 
 /// Starts `command` with both outputs on `output`, and returns its address once it listens.
