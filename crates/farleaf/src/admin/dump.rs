@@ -149,6 +149,12 @@ pub fn dump_with_options(
                 tracing::warn!("the dump starts again: {error}");
                 restart_count += 1;
             }
+            // The pool has granted a snapshot before, so it has stopped, and a dump without one would fail too.
+            Err(AdminError::Snapshot(
+                error @ (Error::NotApplied(Cause::Timeout) | Error::PoolLost),
+            )) if restart_count > 0 => {
+                return Err(AdminError::Scan(error));
+            }
             result => break (file, result?),
         }
     };

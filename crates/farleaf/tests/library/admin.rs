@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 use farleaf::admin::{self, AdminError, DumpOptions, FormatError, RestoreProgress, RestoreRefusal};
@@ -228,14 +229,33 @@ fn a_failed_dump_keeps_the_previous_file() {
         &false.into(),
         stop_servers,
     );
-    // If the first server is evicted before the second stops, the dump starts again and gets no snapshot.
-    let has_failed = matches!(result, Err(AdminError::Scan(_) | AdminError::Snapshot(_)));
-    assert!(has_stopped && has_failed, "{result:?}");
+    assert!(has_stopped && matches!(result, Err(AdminError::Scan(_))), "{result:?}");
     assert_eq!(fs::read(&path).unwrap(), b"previous");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 
     let error = admin::dump(&options, directory.path(), |_| {}).unwrap_err();
     assert!(error.to_string().contains("not a regular file"), "{error}");
+}
+
+/// The eviction ends the snapshot. The other servers stop when the dump logs that it starts again.
+#[test]
+fn a_dump_whose_pool_stops_before_its_restart_reports_a_failed_scan() {
+    let cluster = Arc::new(Mutex::new(start_cluster(64)));
+    let options = cluster.lock().unwrap().get_options();
+    load_entries(&connect_client(&options));
+    let options = options.with_timeout(std::time::Duration::from_secs(3));
+    let log_cluster = cluster.clone();
+    let stop_servers = move || {
+        (0..3).for_each(|index| log_cluster.lock().unwrap().stop_server(index));
+        std::io::sink()
+    };
+    let subscriber =
+        tracing_subscriber::fmt().with_max_level(tracing::Level::WARN).with_writer(stop_servers);
+    let _guard = tracing::subscriber::set_default(subscriber.finish());
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.dump");
+    let result = admin::dump(&options, &path, |_| cluster.lock().unwrap().stop_server(0));
+    assert!(matches!(result, Err(AdminError::Scan(_))), "{result:?}");
 }
 
 #[test]
