@@ -127,12 +127,12 @@ fn seeds_catch_every_seeded_bug() {
 /// Requires that one of the seeds whose plan `is_relevant` catches `bug`. Only seeds with few workers and long round
 /// trips run, which take a third of the time.
 fn search_quick_seeds(bug: SeededBug, is_relevant: fn(&Plan) -> bool) {
-    let seeds = (0..).filter(|&seed| {
+    let seeds = (0..MAX_SEEDS).filter(|&seed| {
         let (plan, _) = Plan::from_seed(seed);
         let round_trip = plan.cluster.network.round_trip;
         plan.worker_count <= 4 && round_trip >= Duration::from_micros(500) && is_relevant(&plan)
     });
-    let summary = run_seeds(seeds.take(MAX_SEEDS as usize), Some(bug));
+    let summary = run_seeds(seeds, Some(bug));
     assert!(!summary.failures.is_empty(), "no seed catches {bug:?}");
 }
 

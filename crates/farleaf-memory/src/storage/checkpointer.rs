@@ -98,6 +98,12 @@ impl Checkpointer {
         &self.root
     }
 
+    /// Returns the slots that the page table and the blob of the root point to.
+    #[cfg(test)]
+    pub(crate) fn list_used_slots(&self) -> Vec<usize> {
+        self.page_table.iter().chain(&self.blob_pages).flat_map(|it| it.get_slot()).collect()
+    }
+
     pub(crate) fn get_written_bytes(&self) -> &Counter {
         self.store.get_written_bytes()
     }

@@ -32,7 +32,7 @@ impl PagePointer {
         Self((slot as u64 + 1) << 32 | u64::from(hash.hash(page) as u32))
     }
 
-    fn get_slot(self) -> Option<usize> {
+    pub(super) fn get_slot(self) -> Option<usize> {
         ((self.0 >> 32) as usize).checked_sub(1)
     }
 }

@@ -286,6 +286,33 @@ fn the_largest_image_is_within_its_bound() {
     assert!(client.with_lease(get_retired_id(10)).has_live_lease());
 }
 
+/// A disk that has room for the start must have room for every later checkpoint. See journal/restored-fault-tests.md.
+#[test]
+#[should_panic(expected = "known issue: the image outgrows the space that its start has allocated")]
+fn the_first_start_allocates_the_space_of_the_largest_image() {
+    let mut directory = Directory::new();
+    directory.options.memory =
+        MemoryOptions { capacity_bytes: 16 << 20, ..MemoryOptions::default() };
+    let server = directory.start_server();
+    let get_image_bytes = || fs::metadata(&directory.image_path).unwrap().len();
+    let (allocated_bytes, memory) = (get_image_bytes(), server.get_memory());
+    let (mut client, incarnation) = (connect(memory), memory.get_info().incarnation);
+    client.run_call(Call::RaiseEpoch { incarnation, epoch: Epoch(3) });
+    for index in 0..1 << 20 {
+        client.run_call(Call::Revoke { lease: LeaseId(i64::MAX as u64 - index) });
+    }
+    // These writes exceed the log, so checkpoints store the retired ids.
+    let mut client = TcpClient::connect(&server).with_lease(1);
+    for index in 0..2048 {
+        client.write_bytes(locate_data((index % 256) << 16), &[u8::MAX; 64 << 10]);
+    }
+    server.stop().unwrap();
+    assert!(
+        get_image_bytes() <= allocated_bytes,
+        "known issue: the image outgrows the space that its start has allocated"
+    );
+}
+
 #[test]
 fn an_image_that_is_still_being_copied_survives_every_start() {
     let directory = Directory::new();

@@ -7,7 +7,7 @@ use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::{RequestHeader, Verb, WORD_BYTES};
 use farleaf_fabric::{Address, Incarnation, LeaseId, Region};
 use farleaf_memory::{Memory, RedoLog};
-use farleaf_pool::get_lock_holder;
+use farleaf_pool::{get_lock_holder, is_commit_mark};
 use rustc_hash::FxHashMap;
 
 use super::{Network, ServerId};
@@ -100,6 +100,18 @@ impl Network {
             get_lock_holder(word).map(|holder| LockWord { server, offset, holder })
         };
         self.fencing.lock_words.iter().filter_map(read_word).collect()
+    }
+
+    /// Returns the number of lock words in which a commit mark has replaced a lock of `lease`.
+    pub fn count_commit_marks(&self, lease: LeaseId) -> usize {
+        let has_mark = |&&(server, offset): &&(ServerId, u64)| {
+            let address = Address { region: Region::Data, offset };
+            let words = self.get_memory(server).and_then(|it| it.get_words(address, WORD_BYTES));
+            let word = words.map_or(0, |words| words[0].load(Relaxed));
+            // The two highest bits are the flags.
+            is_commit_mark(word) && word << 2 == lease.0 << 2
+        };
+        self.fencing.lock_words.iter().filter(has_mark).count()
     }
 
     /// Panics if `lease` was not entitled to the `access` that `server` has just executed.

@@ -60,8 +60,9 @@ fn crash_server_and_holder() -> DoubleCrash {
 
 #[test]
 fn a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks() {
-    let DoubleCrash { mut cluster, survivor, .. } = crash_server_and_holder();
+    let DoubleCrash { mut cluster, survivor, ended_lease } = crash_server_and_holder();
     cluster.run_for(Duration::from_millis(300));
+    assert!(cluster.network.count_commit_marks(ended_lease) > 20);
     assert!(cluster.network.get_event_count("rollback_deferred") > 20);
     // The ended lease has written each of these keys.
     for index in (0..20).rev().map(|step| step * 4350) {

@@ -25,6 +25,7 @@ struct Fixture {
     /// The state before and after the last block, which takes one page.
     snapshots: [Snapshot; 2],
     tail_offset: u64,
+    used_slots: Vec<usize>,
 }
 
 impl Fixture {
@@ -45,7 +46,9 @@ impl Fixture {
         }
         let (snapshots, tail_offset) =
             ([previous, workload.confirmed.clone()], workload.ring.tail.offset);
-        Self { disk, root: *server.checkpointer.get_root(), snapshots, tail_offset }
+        let (root, used_slots) =
+            (*server.checkpointer.get_root(), server.checkpointer.list_used_slots());
+        Self { disk, root, snapshots, tail_offset, used_slots }
     }
 
     /// Returns the file offset of the page of the log that is `page_count` pages before its end.
@@ -128,12 +131,12 @@ fn a_truncated_image_is_damaged_even_if_it_lacks_only_free_slots() {
     }
 }
 
-/// The seeds take turns to truncate the image, and to change the newest root, a block of the log or a page slot.
+/// The seeds take turns to truncate the image, and to change the newest root, a block of the log or a used page slot.
 #[test]
 fn a_truncated_or_corrupted_image_gives_an_empty_server() {
     let fixture = Fixture::create(100);
     let Root { layout, slot_count, generation, .. } = fixture.root;
-    let (page_bytes, mut empty_count) = (PAGE_BYTES as u64, 0);
+    let page_bytes = PAGE_BYTES as u64;
     for seed in 0..600 {
         let mut random = Rng::with_seed(seed);
         let page_offset = match seed % 4 {
@@ -144,22 +147,34 @@ fn a_truncated_or_corrupted_image_gives_an_empty_server() {
             }
             1 => generation % 2 * page_bytes,
             2 => fixture.locate_log_page(random.u64(2..=100)),
-            _ => layout.locate_slot(random.usize(..300)),
+            _ => layout.locate_slot(*random.choice(&fixture.used_slots).unwrap()),
         };
         // A block of the fixture has only a header and one record.
         let offset = page_offset + random.u64(..if seed % 4 == 2 { 32 } else { page_bytes });
-        match fixture.start_with(|contents| contents.flip_bit(offset)) {
-            Outcome::Empty => empty_count += u32::from(seed % 4 == 3),
-            // A free slot has no checksum.
-            outcome => assert_eq!((outcome, seed % 4), (Outcome::Intact, 3), "seed {seed}"),
-        }
+        assert_eq!(fixture.start_with(|it| it.flip_bit(offset)), Outcome::Empty, "seed {seed}");
     }
-    assert!(empty_count >= 40, "a third of the slots are used, and empty_count is {empty_count}");
+}
+
+/// A free slot has no checksum.
+#[test]
+fn a_flipped_bit_in_a_free_slot_leaves_the_state_intact() {
+    let (fixture, mut random) = (Fixture::create(100), Rng::with_seed(0));
+    for slot in (0..300).filter(|slot| !fixture.used_slots.contains(slot)) {
+        let offset = fixture.root.layout.locate_slot(slot) + random.u64(..PAGE_BYTES as u64);
+        assert_eq!(fixture.start_with(|it| it.flip_bit(offset)), Outcome::Intact, "slot {slot}");
+    }
 }
 
 #[test]
 fn a_truncated_or_corrupted_image_of_version_2_gives_an_empty_server() {
     let expected = Server::start(&Disk::new(None), &mut Rng::with_seed(0)).unwrap().workload;
+    let create_disk = |image: &[u8]| {
+        let disk = Disk::new(None);
+        disk.edit_file(IMAGE_FILE_NAME, |contents| contents.write(0, image));
+        disk
+    };
+    let intact = Server::start(&create_disk(IMAGE_2), &mut Rng::with_seed(0)).unwrap();
+    let saved_incarnation = intact.workload.memory.get_info().incarnation;
     for seed in 0..600 {
         let (mut image, mut random) = (IMAGE_2.to_vec(), Rng::with_seed(seed));
         // The manifest and the trailer are at the end.
@@ -169,11 +184,15 @@ fn a_truncated_or_corrupted_image_of_version_2_gives_an_empty_server() {
             true => image.truncate(index),
             false => image[index] ^= 1 << random.u8(..8),
         }
-        let disk = Disk::new(None);
-        disk.edit_file(IMAGE_FILE_NAME, |contents| contents.write(0, &image));
+        let disk = create_disk(&image);
         let actual = Server::start(&disk, &mut random).unwrap().workload;
         assert!(disk.has_file(DAMAGED_FILE_NAME).unwrap(), "seed {seed}");
         assert!(actual.confirmed == expected.confirmed, "seed {seed}");
         assert_eq!(actual.memory.get_previous_start(), None, "seed {seed}");
+        let (info, expected_info) = (actual.memory.get_info(), expected.memory.get_info());
+        assert!(
+            info.incarnation != saved_incarnation && info.epoch == expected_info.epoch,
+            "seed {seed}"
+        );
     }
 }

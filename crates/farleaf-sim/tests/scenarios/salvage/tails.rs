@@ -56,6 +56,16 @@ fn append_across_recovery(seed: u64, seeded_bug: Option<SeededBug>) {
     cluster.finish();
 }
 
+/// No pointer outlives the cache, so old images alone lose no write. See journal/restored-fault-tests.md.
+#[test]
+#[ignore = "it runs 60 seeds: cargo nextest run -p farleaf-sim --run-ignored only catch_old_images"]
+#[should_panic(expected = "no seed catches keep-reset-images")]
+fn appends_across_a_recovery_catch_old_images_alone() {
+    let bug = SeededBug("keep-reset-images");
+    let is_caught = |seed| catch_unwind(|| append_across_recovery(seed, Some(bug))).is_err();
+    assert!((0..60).any(is_caught), "no seed catches keep-reset-images");
+}
+
 #[test]
 fn no_remembered_tail_or_forecast_leads_to_a_removed_leaf() {
     let bug = SeededBug("keep-cache-and-reset-images");

@@ -67,8 +67,6 @@ fn count_absent_keys(
     [crashed, ServerId(2)].into_iter().for_each(|it| cluster.network.restart_server(it));
     cluster.network.resume_server(stopped, image.as_ref());
     accept_any_loss(&mut cluster);
-    // If the pool has removed its empty shards, no shard is lost, and marked leaves wait for a readmission.
-    cluster.wait_for_recovery();
     KEY_COUNT - cluster.scan_all(worker).len() as u64
 }
 
