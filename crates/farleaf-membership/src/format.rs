@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::{Epoch, Fabric, Link};
+use farleaf_fabric::{Epoch, Fabric, FormatLevel, Link};
 use farleaf_layout::ChecksumKey;
 use farleaf_layout::NodeId;
 use futures::future::try_join_all;
@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::configuration::Configuration;
-use super::contact::{Contact, generate_lease_id, limit_request};
+use super::contact::{Contact, generate_lease_id, limit_request, list_leases};
 use super::error::{FormatError, JoinError};
 use super::lease::{OpenLink, PartialLease};
 use super::metadata::{CLAIM_WORD, Record, wait_for_verb};
@@ -19,6 +19,21 @@ use super::metadata::{CLAIM_WORD, Record, wait_for_verb};
 pub(super) async fn claim_server(link: &Link, pool_id: u64) -> Result<bool, JoinError> {
     let previous = wait_for_verb(link, link.compare_and_swap(CLAIM_WORD, 0, pool_id)).await?;
     Ok([0, pool_id].contains(&previous.get_word(0)))
+}
+
+/// Returns the highest format level that this program and all servers at `addresses` support.
+pub async fn read_max_level(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+) -> Result<FormatLevel, JoinError> {
+    let read_level = async |address: &String| {
+        let link = Contact::connect(fabric, address).await?.link;
+        let table = limit_request(fabric, address, list_leases(&link)).await;
+        link.close();
+        table.map(|table| table.max_level)
+    };
+    let levels = try_join_all(addresses.iter().map(read_level)).await?;
+    Ok(levels.into_iter().fold(fabric.get_max_level(), Ord::min))
 }
 
 /// Formats the servers at `addresses` as one pool, with the node images that `encode_nodes` returns

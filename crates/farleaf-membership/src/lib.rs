@@ -66,7 +66,7 @@ pub use configuration::{
 };
 pub use copy::Mirror;
 pub use error::{AdminError, ChangeError, FormatError, JoinError, SessionEnd};
-pub use format::format;
+pub use format::{format, read_max_level};
 pub use heartbeat::wait_for_tick_within;
 pub use joiner::{Joiner, observe};
 pub use lease::Lease;

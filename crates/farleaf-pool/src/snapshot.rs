@@ -17,7 +17,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, Refusal, SnapshotPriority};
-use farleaf_fabric::{FormatLevel, Link, ReplyData, SeededBug, SnapshotId};
+use farleaf_fabric::{Link, ReplyData, SeededBug, SnapshotId};
 use farleaf_membership::Configuration;
 use futures::future::join_all;
 
@@ -110,7 +110,7 @@ impl Session {
         let was_degraded = !self.is_fully_writable();
         // No write waits for a handshake, or for a member that is silent already.
         self.call_snapshot_links(&links, |_| Call::ReleaseSnapshot { snapshot }).await?;
-        let result = self.run_snapshot_steps(snapshot, priority, &links).await;
+        let result = self.run_snapshot_steps(snapshot, &links).await;
         if result.is_err() {
             self.fabric.count_event("snapshot_attempt_failed");
             _ = self.call_snapshot_links(&links, |_| Call::ReleaseSnapshot { snapshot }).await;
@@ -153,7 +153,6 @@ impl Session {
     async fn run_snapshot_steps(
         &self,
         snapshot: SnapshotId,
-        priority: SnapshotPriority,
         links: &[Rc<Link>],
     ) -> Result<(), CreationFailure> {
         let Configuration { geometry, shards, .. } = &*self.lease.configuration;
@@ -164,13 +163,7 @@ impl Session {
                 primaries.map(|it| geometry.locate_image(it.primary.extent, NodeId(0)).offset);
             let length = u64::from(geometry.get_shard_nodes()) * NODE_BYTES as u64;
             let ranges = starts.map(|start| start..start + length).collect();
-            if priority != SnapshotPriority::Normal
-                && self.get_format_level() >= FormatLevel::LEVEL_5
-            {
-                Call::StartLowPrioritySnapshot { snapshot, ranges }
-            } else {
-                Call::StartSnapshot { snapshot, ranges }
-            }
+            Call::StartSnapshot { snapshot, ranges }
         };
         let create_confirmation = |_| Call::ConfirmSnapshot { snapshot };
         if self.fabric.has_bug(SeededBug("snapshot-members-in-turn")) {

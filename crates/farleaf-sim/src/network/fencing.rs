@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::{RequestHeader, Verb, WORD_BYTES};
-use farleaf_fabric::{Address, Incarnation, LeaseId, Region};
+use farleaf_fabric::{Address, FormatLevel, Incarnation, LeaseId, Region};
 use farleaf_memory::{Memory, RedoLog};
 use farleaf_pool::{get_lock_holder, is_commit_mark};
 use rustc_hash::FxHashMap;
@@ -75,6 +75,14 @@ impl FencingMonitor {
         let info = memory.get_info();
         let call = postcard::from_bytes(body);
         tracing::trace!(?call);
+        let needs_level_5 = matches!(
+            call,
+            Ok(Call::StartLowPrioritySnapshot { .. } | Call::ListLeaseChanges { .. })
+        );
+        assert!(
+            !needs_level_5 || memory.get_options().max_level >= FormatLevel::LEVEL_5,
+            "{server:?} has an earlier release, which cannot decode {call:?}"
+        );
         let origin = (server, memory.get_log().map_or(0, RedoLog::get_end_position));
         let mut add_lease =
             |lease| _ = self.revoked.entry((info.incarnation, lease)).or_insert(origin);

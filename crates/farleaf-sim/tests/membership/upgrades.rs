@@ -8,7 +8,7 @@ use farleaf_membership::{AdminError, ChangeError, JoinError, add_server, upgrade
 use farleaf_sim::{
     Cluster, ClusterOptions, Crash, HostId, KeyOrder, Load, NetworkOptions, RequiredEvent, ServerId,
 };
-use farleaf_tree::EngineState;
+use farleaf_tree::{EngineState, Request};
 
 use crate::harness::Pool;
 
@@ -122,6 +122,17 @@ fn a_server_of_the_old_release_is_not_admitted_to_an_upgraded_pool() {
     let addresses = cluster.engine_options.memory_servers.clone();
     let addition = async move |fabric| add_server(&fabric, &addresses, &address).await;
     assert_eq!(cluster.run_task(addition), Err(refusal.into()));
+}
+
+/// A memory server does not read the level of its pool, so it stays a member after a restart with the old release.
+#[test]
+fn members_that_restart_with_level_4_take_the_snapshots_of_a_pool_of_level_5() {
+    let mut cluster = create_cluster(1, FormatLevel::LEVEL_4);
+    cluster.get_servers().into_iter().for_each(|server| restart_server(&mut cluster, server));
+    cluster.network.options.memory.max_level = FormatLevel::LATEST;
+    let worker = cluster.connect_worker();
+    assert_eq!(cluster.get_status().unwrap().format_level, FormatLevel::LATEST.0);
+    cluster.execute(worker, Request::CreateLowPrioritySnapshot).unwrap();
 }
 
 /// Starts an upgrade by a program that computes other configurations than the workers do, and pauses it after

@@ -153,12 +153,17 @@ impl From<JoinError> for AdminError {
 /// Formats all servers of `options`, at least three, as one pool with an empty tree.
 ///
 /// It waits for unreachable servers for the timeout of `options`, and refuses servers that belong to
-/// a formatted pool. Repeating an interrupted call resumes it.
+/// a formatted pool. Repeating an interrupted call resumes it. The pool gets the highest format level
+/// that all servers support.
 pub fn format_pool(options: &Options) -> Result<(), AdminError> {
     run_on_fabric(options, async |fabric, addresses| {
         let deadline = fabric.get_time() + options.get_timeout();
+        let try_format = async || {
+            fabric.set_max_level(farleaf_membership::read_max_level(fabric, addresses).await?);
+            farleaf_tree::format_pool(fabric, addresses).await
+        };
         loop {
-            match farleaf_tree::format_pool(fabric, addresses).await {
+            match try_format().await {
                 Err(FormatError::Unavailable(error))
                     if !error.is_permanent() && fabric.get_time() < deadline => {}
                 result => return result,

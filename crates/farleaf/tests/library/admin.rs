@@ -8,6 +8,7 @@ use std::thread;
 
 use farleaf::admin::{self, AdminError, DumpOptions, FormatError, RestoreProgress, RestoreRefusal};
 use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES, keys};
+use farleaf_fabric::FormatLevel;
 use farleaf_membership::estimate_status;
 
 use crate::*;
@@ -268,6 +269,15 @@ fn restore_into_a_pool_that_is_too_small_fails() {
     admin::dump(&source.get_options(), &path, |_| {}).unwrap();
     let error = admin::restore(&target.get_options().with_threads(2), &path, |_| {}).unwrap_err();
     assert!(error.to_string().contains("the pool is full"), "{error}");
+}
+
+#[test]
+fn a_new_pool_has_the_level_of_its_oldest_server() {
+    let servers = [FormatLevel::LATEST, FormatLevel::LEVEL_4, FormatLevel::LATEST]
+        .map(|level| TestCluster::start_unformatted(1, |it| it.memory.max_level = level));
+    let options = farleaf::Options::new(servers.iter().map(|it| it.get_addresses()[0].clone()));
+    admin::format_pool(&options).unwrap();
+    assert_eq!(admin::get_status(&options).unwrap().format_level, 4);
 }
 
 #[test]
