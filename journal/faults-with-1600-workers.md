@@ -38,8 +38,12 @@ Run 2 is a286ef8a. Run 3 has [the changes of the lease tables and the shared rea
 
 Even without a fault, an operation moves 1,100 bytes where it moves 500 with 200 workers, and the p99 is 5 to 27 s. So 2M is already the limit of these links, and no fault can be absorbed.
 
-- **Misdirected reads** take 800 MB/s. Each worker learns the tails by itself, and with an eighth of the requests its routes are probably out of date more often.
-- **Mailboxes** take 420 MB/s. A holder polls the doorbells of all workers, and a request has fewer others to share its frame with.
-- **Every ended lease is rolled back many times:** 370,000 rollbacks in run 3. The turns of the recoverers are at most 160 ms apart, which is less than one round trip here.
+- **Misdirected reads** take 800 MB/s. Each worker has a cache of its own, and learns the tails and their new parents by itself. In the simulator, 1,200 workers at 100,000 operations per second spent 179 bytes per operation on them, and 150 workers spent 20. Over half of those bytes were whole parents, which each worker reads about once. We found no single wrong guess to fix.
+- **Mailboxes** take 420 MB/s. A request has fewer others to share its frame with, and every worker polled the doorbells of all others. [That has been fixed](bug-idle-doorbell-polls.md) since these runs, and measured only in the simulator.
+- **Every ended lease is rolled back many times:** 370,000 rollbacks in run 3, and 6.6 per lease in the simulator. The turns of the recoverers are at most 160 ms apart, which is less than one round trip here. By our count that is under 3% of the bytes, and longer turns would endanger the bound of 2 s, so they stay.
 
-The first two grow with the workers and not with the machines. One worker per process that the other threads feed would remove them, and was not built.
+Each worker also has its own connections. The frames of 1,200 simulated workers kept the servers so busy that the median lookup took 110 ms, against 20 ms with 150.
+
+These costs grow with the workers and not with the machines. The library already starts with one thread, and adds more under load. `serve` cannot do that, since a connection stays on its thread, and a default of one thread would limit every single `serve` to one core. One worker per process that the other threads feed would remove the costs, and was not built.
+
+**Test.** `eight_times_the_workers_move_no_more_bytes_per_operation` is expected to fail. An operation takes 1.45 times the bytes with 400 workers as with 50.

@@ -9,6 +9,7 @@
 //! | Probe | `status` | A word whose write it times |
 //! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
 //! | Doorbells | peers | One word per channel and slot: how far that peer has written |
+//! | Doorbell counter | peers | In place of its own doorbell: how often peers with high slots have set theirs |
 //! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
 //! | Progress report | the owner | On its home, in place of its own consumed offset: its delays and pauses |
 //! | Rings | the owner | Its outgoing messages |
@@ -83,6 +84,11 @@ impl ScratchLayout {
     /// A lease has no stream to itself, so that word is free. The redo log does not cover it.
     pub(crate) fn locate_progress_report(self, slot: u32) -> Address {
         self.locate_consumed_offset(slot, Channel::Answers, slot)
+    }
+
+    /// A lease has no stream to itself, so this word is free too.
+    pub(crate) fn locate_doorbell_counter(self, slot: u32) -> Address {
+        self.locate_doorbell(slot, Channel::Answers, slot)
     }
 
     pub(crate) fn locate_round_trip(self, slot: u32) -> Address {

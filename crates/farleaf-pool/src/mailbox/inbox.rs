@@ -8,6 +8,7 @@ use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Link, Notify, Purpose, Ticket, Timestamp};
 use futures::future::select;
 
+use super::doorbells::DoorbellReader;
 use super::read_ahead::ReadAhead;
 use super::ring::StreamId;
 use super::stream::{Stream, StreamReader, StreamWriter};
@@ -59,6 +60,7 @@ pub struct Inbox {
     /// By the slot of the sender on the home member, as are `answers`.
     senders: RefCell<Vec<Option<Sender>>>,
     answers: RefCell<Vec<Option<AnswerStream>>>,
+    doorbells: DoorbellReader,
     listing_count: Cell<u64>,
     /// The slots whose answers are not all in their ring yet.
     dirty_slots: RefCell<Vec<u32>>,
@@ -81,6 +83,7 @@ impl Inbox {
             session,
             senders: RefCell::default(),
             answers: RefCell::default(),
+            doorbells: DoorbellReader::default(),
             listing_count: Cell::default(),
             dirty_slots: RefCell::default(),
             trigger: FrameTrigger::default(),
@@ -197,18 +200,16 @@ impl Inbox {
         let (session, now) = (&self.session, self.session.fabric.get_time());
         let next_poll_at = now + (now - self.polled_at.replace(now));
         self.update_senders();
-        let own_slot = session.lease.slots[self.home];
-        let address = session.scratch.locate_doorbell(own_slot, Channel::Requests, 0);
-        let doorbells = self
-            .get_link()
-            .read(address, self.senders.borrow().len() * WORD_BYTES)
-            .into_provisional();
+        let is_idle = (now - self.active_at.get()) / IDLE_DIVISOR >= MAX_POLL_INTERVAL;
+        let slot_count = self.senders.borrow().len();
+        let doorbells = self.doorbells.post_read(session, slot_count, is_idle);
         let allowance = READ_AHEAD_ALLOWANCE / session.directory.get_lease_count() as u64;
         let delay = self.get_link().get_queueing_delay();
         self.read_rings(|read_ahead| read_ahead.get_length(now, next_poll_at, allowance, delay))
             .await;
-        let doorbells = wait_for_reply(doorbells).await;
-        for (slot, sender) in self.senders.borrow_mut().iter_mut().enumerate() {
+        let doorbells = doorbells.await;
+        let read_count = doorbells.len() / WORD_BYTES;
+        for (slot, sender) in self.senders.borrow_mut().iter_mut().enumerate().take(read_count) {
             if let Some(Sender { requests, reader, read_ahead, .. }) = sender
                 && let byte_count @ 1.. =
                     reader.update_doorbell(session, requests.id, doorbells.get_word(slot))
@@ -303,6 +304,9 @@ impl Inbox {
         };
         for info in table.values() {
             let [requests, stream] = Channel::ALL.map(|it| StreamId::new(info.id, own_id, it));
+            if senders[info.slot as usize].is_none() {
+                self.doorbells.require_full_read();
+            }
             senders[info.slot as usize].get_or_insert_with(|| Sender {
                 lease: info.id,
                 requests: create_stream(requests, Channel::Requests, info.slot, own_slot),

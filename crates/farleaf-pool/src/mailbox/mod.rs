@@ -2,13 +2,14 @@
 //!
 //! Each lease has a *home* member. The requests to a lease and its answers are both on its home, in
 //! rings in the scratch slots of their writers. A worker that serves requests therefore needs one
-//! link for them, and an answer can follow its commit on the same connection. Each word has a single
-//! writer, so nothing is lost or overwritten, and no atomic is needed.
+//! link for them, and an answer can follow its commit on the same connection. Each word of a stream has a
+//! single writer, so nothing is lost or overwritten.
 //!
 //! The receiver stores its *consumed offset*, and makes no effect of a request visible before that.
 //! After the receiver has been fenced, the offset tells a sender exactly which requests have had no
 //! visible effect (journal/mailboxes.md).
 
+mod doorbells;
 mod inbox;
 mod outbox;
 mod read_ahead;

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, Link, Ticket};
 
+use super::doorbells::FIRST_COUNTED_SLOT;
 use super::ring::{CHUNK_HEADER_BYTES, MAX_CHUNK_BYTES, Ring, StreamId};
 use crate::scratch::Channel;
 use crate::session::Session;
@@ -179,6 +180,9 @@ impl StreamWriter {
             self.is_announced = true;
             let doorbell = stream.id.encode_doorbell(ring, self.written_position);
             link.write_word(stream.locate_doorbell(session), doorbell);
+            if stream.channel == Channel::Requests && stream.writer_slot >= FIRST_COUNTED_SLOT {
+                link.fetch_and_add(session.scratch.locate_doorbell_counter(stream.reader_slot), 1);
+            }
         }
         assert!(self.written_position <= end_position, "a chunk overwrites no unconsumed one");
         self.unsent.drain(..sent_count);

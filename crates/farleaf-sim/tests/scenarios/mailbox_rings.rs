@@ -80,6 +80,34 @@ fn a_holder_answers_as_many_senders_as_can_join() {
     events.iter_mut().for_each(|event| event.observe_network(&cluster.network));
 }
 
+/// An idle holder reads the doorbells of high slots only after their counter has changed.
+#[test]
+fn senders_with_high_slots_reach_an_idle_holder() {
+    const IDLE_TIME: Duration = Duration::from_millis(1800);
+    let mut cluster = create_cluster(512);
+    let (_, holder) = start_holder(&mut cluster, None, <[u8]>::to_vec);
+    cluster.connect_workers(270);
+    cluster.run_for(IDLE_TIME);
+    // The holder lists the first of these leases at once, and the sender only after its first request.
+    cluster.connect_worker();
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let answer_count = cluster.run_task(async move |fabric| {
+        let program = async |peer: &RawPeer| {
+            let (fabric, mut answer_count) = (&peer.session.fabric, 0);
+            for _ in 0..3 {
+                let echo = check_echo(peer, holder, 100);
+                let result = fabric.run_with_timeout(Duration::from_millis(200), echo).await;
+                answer_count += result.into_iter().count();
+                fabric.sleep(IDLE_TIME).await;
+            }
+            answer_count
+        };
+        RawPeer::run_program(fabric, addresses, program).await
+    });
+    assert_eq!(answer_count, 3);
+    RequiredEvent::new("doorbell_counter_changed").observe_network(&cluster.network);
+}
+
 #[test]
 fn a_sender_reaches_holders_that_start_one_by_one() {
     let (mut cluster, holders) = (create_cluster(256), Rc::new(RefCell::new(Vec::new())));
