@@ -16,12 +16,14 @@
 
 **Results.** No key was reverted in the three runs with ioredis, nor in two with `redis.asyncio`.
 
-We suspected the same bug in a pause of the memory servers. It did not show with 20,000 and 60,000 `SET`s, before or after the fix: a running server fails commands as fast as ioredis sent them.
+**The same in a stall of the pool.** We had suspected that, and wrongly dismissed it after runs with 20,000 and 60,000 small `SET`s. A later independent, model-run test showed it with 4,000 `SET`s of 60 KB and a fault of 3.2 s. Input expires in three ways: by its own timer, when an operation of its connection times out, and when another one in its lane does. Only the first applied the rule, and which came first was a race. The others failed one window and one socket buffer per timeout, and their replies kept `socketTimeout` of ioredis from closing the connection. All three now call one function. With the links of `serve` cut twice and the pool paused once, 2,246, 2,534 and 1,858 keys were reverted before, and none after.
 
-**Cost.** A connection with 16 KiB or more of input that times out before it starts is closed, also in an overload. Its commands fail until then, for at most one timeout, even if they are new.
+**Cost.** A connection with 16 KiB or more of input that times out before it starts is closed, also in an overload or in a failover that outlasts the timeout. Its commands fail until then, for at most one timeout, even if they are new.
 
 **Limits.** The server still cannot see the age of a command that a network has delayed, or that waits in a client which offers more than the pool can run. A bulk load looks the same.
 
 **A later correction.** The close could precede the reply to a large request that was being dropped as it arrived, since the input is empty between its parts. It now waits for the end of that request. The two tests of slow senders in `memory.rs` showed it. They also repeated their `ECHO` of 2 MiB on the same connection after its `TRYAGAIN`, which the new rule closes, and together failed 33 of 96 runs on a busy host. They still require that reply, and now repeat the command on a new connection.
 
-**Tests.** `commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run`, and `test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later` for four stock clients.
+An independent review noted that those two tests no longer require that the connection stays open. With that form restored, one of them failed at once. The assertion contradicts this fix: a client's next command looks the same whether it answers the failure or has waited behind the large request. Two ways to keep the connection were considered and not built. To delay the failure until the input has paused trusts the scheduler of the client. To close only at the next write is safe, but gives pooled clients a further failed write where they now reconnect unnoticed. The earlier assertion is therefore the expected failure `a_connection_outlasts_the_timeout_of_its_only_request`. `a_dropped_request_gets_its_reply_although_its_input_pauses` fails without the correction.
+
+**Tests.** `commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run`, the same with `during_a_stall_of_the_pool`, and `test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later` for four stock clients, and for ioredis also without `socketTimeout`.

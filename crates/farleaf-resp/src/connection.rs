@@ -237,9 +237,24 @@ impl Connection {
         self.is_cancelled
     }
 
-    /// Fails the commands that have arrived and not started, for `cause`.
-    pub(crate) fn expire_input(&mut self, cause: Cause) {
-        self.pipeline.expire_input(self.count_input_bytes(), cause);
+    /// Fails the commands that have arrived and not started, for `cause`. If more of their age may wait in the client, all
+    /// later ones fail too, and the connection closes within `timeout`. Its events before `observed_at` have been handled.
+    pub(crate) fn expire_input(
+        &mut self,
+        cause: Cause,
+        timeout: Duration,
+        observed_at: Instant,
+        now: Instant,
+    ) {
+        // This forgets a full buffer that no input has followed. A failure recurs in the next turn.
+        _ = self.liveness.update_proof(&self.socket, observed_at, now);
+        if self.liveness.may_have_blocked_input(&self.socket) {
+            self.pipeline.expire_input(usize::MAX, cause);
+            self.refusal_deadline.get_or_insert(now + timeout);
+        } else {
+            // The client could send, so input that arrives later is new.
+            self.pipeline.expire_input(self.count_input_bytes(), cause);
+        }
     }
 
     /// Returns why the connection must be closed, if one of its timeouts has passed.

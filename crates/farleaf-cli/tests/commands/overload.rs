@@ -235,6 +235,35 @@ fn commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run() 
 }
 
 #[test]
+fn commands_that_have_waited_in_a_connected_client_during_a_stall_of_the_pool_are_not_run() {
+    const WINDOW_COUNT: usize = 4096;
+    let mut pool = Pool::start(3);
+    let mut server = start_server(&create_launcher(), &pool, &["--timeout=2s"]);
+    let mut connection = Connection::open(&server);
+    wait_until("a write succeeds", || connection.run_command("SET key value") == "+OK");
+
+    pool.nodes.iter_mut().for_each(pause_all_threads);
+    // The commands exceed one window and the buffers of both sockets.
+    let value = "x".repeat(300);
+    let commands: String = (0..60_000).map(|it| format!("SET late:{it} {value}\r\n")).collect();
+    let mut stream = connection.0.get_ref().try_clone().unwrap();
+    // The first commands start late, so they time out in the worker before those in the input do.
+    pause_all_threads(&mut server);
+    thread::spawn(move || stream.write_all(commands.as_bytes()));
+    thread::sleep(Duration::from_millis(600));
+    server.resume();
+    let mut replies = connection.0.lines().map_while(Result::ok);
+    assert!(replies.next().unwrap().starts_with('-'));
+    pool.nodes.iter_mut().for_each(|node| node.resume());
+    replies.skip(WINDOW_COUNT).for_each(|reply| assert!(reply.contains("not applied"), "{reply}"));
+    wait_until("a write succeeds", || {
+        Connection::open(&server).run_command("SET key value") == "+OK"
+    });
+    let key_count: usize = pool.run(&["scan", "--count"]).trim_end().parse().unwrap();
+    assert!(key_count <= WINDOW_COUNT + 1, "key_count={key_count}");
+}
+
+#[test]
 fn a_write_that_waits_in_the_worker_is_cancelled_when_its_client_gives_up() {
     let mut pool = Pool::start(3);
     let mut server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);

@@ -43,13 +43,7 @@ impl Connection {
         if turn.step.now - started_at >= timeout {
             let is_admitted = turn.grant.is_admitted == [true; LANES.len()];
             let cause = if is_admitted { Cause::Timeout } else { Cause::Overloaded };
-            if self.liveness.may_have_blocked_input(&self.socket) {
-                self.pipeline.expire_input(usize::MAX, cause);
-                self.refusal_deadline.get_or_insert(turn.step.now + timeout);
-            } else {
-                // The client could send, so input that arrives later is new.
-                self.expire_input(cause);
-            }
+            self.expire_input(cause, timeout, turn.observed_at, turn.step.now);
             self.restart_timers(turn.observed_at);
         }
     }

@@ -117,10 +117,12 @@ impl EventLoop {
         });
         if is_timeout(&completion.result) {
             // The last lookups of an `MGET` get only the rest of its timeout, and show no overload.
+            let timeout = self.shared.options.client.get_timeout();
             self.has_timeout[lane as usize] |= !connection.pipeline.is_oldest_multi_key_read()
-                || now - submitted_at >= self.shared.options.client.get_timeout() / 2;
+                || now - submitted_at >= timeout / 2;
             if connection.is_backlogged() && !connection.pipeline.has_expired_input() {
-                connection.expire_input(Cause::Timeout);
+                let observed_at = self.run_queue.limit_observed_at(index, self.observed_at);
+                connection.expire_input(Cause::Timeout, timeout, observed_at, now);
             }
         }
         let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_shared_bytes());

@@ -235,9 +235,11 @@ impl EventLoop {
 
     /// Fails the waiting commands of each connection that `is_selected`, unless they wait for its client.
     fn expire_connections(&mut self, is_selected: impl Fn(&Connection) -> bool) {
+        let timeout = self.shared.options.client.get_timeout();
         for (index, connection) in &mut self.connections {
             if is_selected(connection) && connection.socket.get_unsent_length() == 0 {
-                connection.expire_input(Cause::Timeout);
+                let observed_at = self.run_queue.limit_observed_at(index, self.observed_at);
+                connection.expire_input(Cause::Timeout, timeout, observed_at, self.step.now);
                 self.run_queue.push_now(index);
             }
         }
