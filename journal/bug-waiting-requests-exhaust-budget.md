@@ -17,7 +17,7 @@ The first guess was that only inline commands were affected. The fix for those a
 
 ## The last growth of an input buffer
 
-The two tests of slow senders in `memory.rs` failed in 1 of 96 runs on a busy host, because a `SET` timed out. In at least 50 of 512 further runs, it took almost the whole timeout of 5 s. Their budget is 10 MiB, and two amounts could exceed its reserve of 2.5 MiB. One free byte allowed an input buffer to double, and the exemption covered only the length of a request, which is a third of its buffers. The next growth must now fit into the grant, and the exemption covers all memory of a connection with a large request. No command took 1.5 s in 512 runs after that. Those two tests show the bug only by chance.
+The two tests of slow senders in `memory.rs` failed in 1 of 96 runs on a busy host, because a `SET` timed out. In at least 50 of 512 further runs, it took almost the whole timeout of 5 s. Their budget is 10 MiB, and two amounts could exceed its reserve of 2.5 MiB. One free byte allowed an input buffer to double, and the exemption covered only the length of a request, which is a third of its buffers. The next growth must now fit into the grant, and the exemption covers all memory of a connection with a large request. No command took 1.5 s in 512 runs after that. Those two tests show the bug only by chance. `an_input_buffer_grows_only_within_its_grant` and `the_exemption_covers_the_buffers_of_a_large_request` each fail without one half of the fix.
 
 ## Open: medium commands beside many large ones
 

@@ -24,6 +24,7 @@ pub(crate) use self::lanes::{LANES, Lane};
 use self::lanes::{RunningOperations, WaitQueues};
 use self::large_reads::LargeReadQueue;
 use crate::replies::MAX_MULTI_GET_BYTES;
+use crate::reservation::COUNT_PAGE_BYTES;
 
 /// The commands that one connection may have pending.
 pub(crate) const MAX_WINDOW: usize = 4096;
@@ -92,6 +93,8 @@ pub(crate) struct Grant {
 pub(crate) struct Admission {
     budget_bytes: usize,
     used_bytes: usize,
+    /// The part of `used_bytes` for the pages that the running counts share. It belongs to no account.
+    count_page_bytes: usize,
     unauthenticated_bytes: usize,
     running: RunningOperations,
     waiters: WaitQueues,
@@ -106,6 +109,7 @@ impl Admission {
         Self {
             budget_bytes: max_bytes - MAX_EXCESS_BYTES.min(max_bytes / 8 * 3),
             used_bytes: 0,
+            count_page_bytes: 0,
             unauthenticated_bytes: 0,
             running: RunningOperations::default(),
             waiters: WaitQueues::new(now),
@@ -147,7 +151,8 @@ impl Admission {
     pub(crate) fn has_large_buffers(&self) -> bool {
         let read_bytes = [Lane::Read, Lane::ReadBatch, Lane::Count]
             .map(|lane| self.running.reserved_bytes[lane as usize]);
-        self.used_bytes > self.budget_bytes / 4 + read_bytes.iter().sum::<usize>()
+        self.used_bytes - self.count_page_bytes
+            > self.budget_bytes / 4 + read_bytes.iter().sum::<usize>()
     }
 
     #[inline]
@@ -192,7 +197,7 @@ impl Admission {
         // Stalled writes, deletes and long counts together must leave memory for reads.
         let max_bytes = match lane {
             Lane::Delete => self.budget_bytes / 8,
-            Lane::Count => self.budget_bytes / 4,
+            Lane::Count => self.budget_bytes / 16,
             Lane::Read | Lane::Write | Lane::ReadBatch => self.budget_bytes / 2,
         };
         self.running.counts[lane as usize] >= MAX_RUNNING_COUNT
@@ -276,6 +281,9 @@ impl Admission {
     ) {
         account.running.add_operation(lane, reserved_bytes);
         self.running.add_operation(lane, reserved_bytes);
+        if lane == Lane::Count {
+            self.update_count_pages();
+        }
     }
 
     #[inline]
@@ -287,6 +295,18 @@ impl Admission {
     ) {
         account.running.remove_operation(lane, reserved_bytes);
         self.running.remove_operation(lane, reserved_bytes);
+        if lane == Lane::Count {
+            self.update_count_pages();
+        }
+    }
+
+    /// Reserves a page for each running count, until counts and their lane have a quarter of the budget. Further counts
+    /// take turns at the pages of the worker.
+    fn update_count_pages(&mut self) {
+        let page_bytes = (self.running.counts[Lane::Count as usize] * COUNT_PAGE_BYTES)
+            .min(self.budget_bytes / 16 * 3);
+        self.used_bytes = self.used_bytes - self.count_page_bytes + page_bytes;
+        self.count_page_bytes = page_bytes;
     }
 
     #[inline]
@@ -385,6 +405,7 @@ impl Admission {
         self.set_used_bytes(&mut account, 0);
         self.set_authenticated(&mut account, true);
         self.running.remove_all(&account.running);
+        self.update_count_pages();
     }
 }
 

@@ -23,8 +23,10 @@ const ENTRY_OVERHEAD_BYTES: usize = 16;
 const MAX_PAGE_BYTES: usize = (1 << 20) + MAX_ENTRY_BYTES;
 /// Few pages have more entries than this, whatever their limit.
 const MAX_RESERVED_ENTRIES: usize = 1 << 15;
-/// A count reads one page at a time, and the leaves of that page. Its further pages come from a fixed limit of the worker.
-pub(crate) const COUNT_BYTES: usize = OPERATION_BYTES + COPY_COUNT * MAX_PAGE_BYTES;
+/// The task and the span of a count. The worker limits the pages of all counts together.
+const COUNT_BYTES: usize = 4096;
+/// One of those pages, and its leaves.
+pub(crate) const COUNT_PAGE_BYTES: usize = COPY_COUNT * MAX_PAGE_BYTES;
 const LISTED_KEY_BYTES: usize = MAX_KEY_BYTES + ENTRY_OVERHEAD_BYTES;
 /// About this many of the longest keys complete the last leaf of a listing.
 const LEAF_KEY_COUNT: usize = 128;

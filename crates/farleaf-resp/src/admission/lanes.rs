@@ -17,7 +17,7 @@ pub(crate) enum Lane {
     Delete,
     /// Transactions that only read. Each reserves the largest value for all of its keys, and can wait for a snapshot.
     ReadBatch,
-    /// Counts of ranges. Each reserves the largest page, and can run for longer than a timeout.
+    /// Counts of ranges. Each can run for longer than a timeout.
     Count,
 }
 

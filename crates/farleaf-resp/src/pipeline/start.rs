@@ -13,7 +13,7 @@ use crate::parser::ProtocolError;
 use crate::range_requests::parse_range_command;
 use crate::reply_format::{ReplyPlan, Source};
 use crate::requests::{check_key, create_key_request, parse_single_key};
-use crate::reservation::{COUNT_BYTES, get_listing_count};
+use crate::reservation::get_listing_count;
 use crate::scheduler::Step;
 use crate::shared::Shared;
 use crate::transaction::Transaction;
@@ -23,8 +23,6 @@ const RANGE_WEIGHT: usize = 32;
 /// Expired commands need no grant. With a whole window per turn, those of a few hundred connections would
 /// delay the worker and all other replies beyond the timeout.
 const MAX_EXPIRED_PER_TURN: usize = 128;
-/// A count starts only while its connection has reserved less than this, so one pipeline cannot fill [`Lane::Count`].
-const MAX_COUNT_PIPELINE_BYTES: usize = 8 * COUNT_BYTES;
 /// A turn ends once its commands without an operation have taken this long. No limit on operations paces those.
 const MAX_LOCAL_DURATION: Duration = Duration::from_micros(100);
 
@@ -254,12 +252,6 @@ impl Pipeline {
                 return Ok(false);
             }
             Command::Range(command) => match parse_range_command(command, arguments)? {
-                (Request::Count { .. }, _)
-                    if self.scheduler.get_reserved_bytes() >= MAX_COUNT_PIPELINE_BYTES
-                        && !self.has_expired_input() =>
-                {
-                    return Ok(false);
-                }
                 (request, plan @ Some(_)) => {
                     listing_plan = plan;
                     (request, Source::Planned)

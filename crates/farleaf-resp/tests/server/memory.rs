@@ -1,6 +1,6 @@
 //! Clients that hold memory for long block no other, and no command waits for it beyond its timeout.
 
-use std::io::{BufRead, Read, Write};
+use std::io::{BufRead, ErrorKind, Read, Write};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -301,6 +301,31 @@ fn large_multi_gets_keep_succeeding_while_their_clients_overload_the_links() {
     assert!(count >= EXPECTED_COUNT, "{count} have succeeded with a timeout of {timeout:?}");
 }
 
+/// Each count takes at least three round trips. With 19 at a time, the last would wait for over 3 s.
+#[test]
+fn the_counts_of_many_connections_run_together() {
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(100), TIMEOUT);
+    client.bulk_load((0..5000_u32).map(|index| (index.to_be_bytes(), []))).unwrap();
+    let mut clients = [0; 200].map(|_| fixture.connect());
+    clients.iter_mut().for_each(|client| client.send("DBSIZE\r\n"));
+    clients.iter_mut().for_each(|client| assert_eq!(client.receive_reply(), ":5000"));
+}
+
+/// The slow log has one entry for the operations that finish together.
+#[test]
+fn a_pipeline_of_short_counts_needs_few_round_trips() {
+    let cluster = TestCluster::start_with(3, |it| it.latency = Duration::from_millis(100));
+    let mut options = ServerOptions::new("127.0.0.1:0", cluster.get_options());
+    options.client = options.client.with_timeout(TEST_TIMEOUT);
+    let fixture = Fixture { server: Server::start(options).unwrap(), cluster };
+    let mut client = fixture.connect();
+    client.check_script(&[("COUNTRANGE - +", ":0"), ("SLOWLOG RESET", "+OK")]);
+    client.send("COUNTRANGE - +\r\n".repeat(128));
+    (0..128).for_each(|_| assert_eq!(client.receive_reply(), ":0"));
+    let round_count: usize = client.run_command("SLOWLOG LEN")[1..].parse().unwrap();
+    assert!((1..12).contains(&round_count), "round_count={round_count}");
+}
+
 #[test]
 fn a_client_that_leaves_a_large_reply_unread_is_closed_when_another_needs_its_memory() {
     let fixture = start_with_large_value();
@@ -389,6 +414,74 @@ fn requests_that_grow_by_single_bytes_block_no_other_connection() {
 fn transactions_that_grow_by_single_commands_block_no_other_connection() {
     let command = format!("*2\r\n$4\r\nECHO\r\n$16384\r\n{}\r\n", "x".repeat(16384));
     check_beside_slow_senders(&format!("MULTI\r\n{}", command.repeat(64)), "PING\r\n");
+}
+
+/// Sends the first `length` bytes of an `ECHO` of 4,000,000 bytes from another thread.
+fn start_large_echo(client: &RawClient, length: usize) -> thread::JoinHandle<std::io::Result<()>> {
+    let mut stream = client.0.get_ref().try_clone().unwrap();
+    let start = format!("*2\r\n$4\r\nECHO\r\n$4000000\r\n{}", "x".repeat(length));
+    thread::spawn(move || stream.write_all(start.as_bytes()))
+}
+
+/// If an incomplete request exhausts the budget, the next command waits until its sender has been closed.
+fn check_budget_beside_incomplete_request(fixture: &Fixture) {
+    let (sender, mut client) = (fixture.connect(), fixture.connect());
+    start_large_echo(&sender, 2_200_000);
+    for _ in 0..20 {
+        thread::sleep(Duration::from_millis(50));
+        client.check_script(&[("SET k v", "+OK")]);
+    }
+    let mut stream = sender.0.into_inner();
+    stream.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let is_open = stream.read(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+    assert!(is_open, "a SET has waited for the memory of the incomplete request");
+    stream.shutdown(std::net::Shutdown::Both).unwrap();
+}
+
+/// A buffer of 2 MiB fits into the shared 3.75 MiB, and one of 4 MiB exceeds the whole budget.
+#[test]
+fn an_input_buffer_grows_only_within_its_grant() {
+    let fixture = start_with_memory_bound(8 << 20, Duration::ZERO, TEST_TIMEOUT);
+    run_during_slow_read(&fixture, || check_budget_beside_incomplete_request(&fixture));
+}
+
+#[test]
+fn the_exemption_covers_the_buffers_of_a_large_request() {
+    let fixture = start_with_memory_bound(4 << 20, Duration::ZERO, TEST_TIMEOUT);
+    check_budget_beside_incomplete_request(&fixture);
+}
+
+/// Returns a client that has received the failure of an `ECHO`, whose last bytes it has sent after the timeout.
+fn run_dropped_request(fixture: &Fixture, timeout: Duration) -> RawClient {
+    let mut client = fixture.connect();
+    run_during_slow_read(fixture, || {
+        let sender = start_large_echo(&client, 3_999_999);
+        thread::sleep(timeout * 5 / 4);
+        sender.join().unwrap().unwrap();
+        client.send("x\r\n");
+        assert!(client.receive_reply().starts_with("-TRYAGAIN "));
+    });
+    client
+}
+
+#[test]
+fn a_dropped_request_gets_its_reply_although_its_input_pauses() {
+    let timeout = Duration::from_secs(4);
+    run_dropped_request(&start_with_memory_bound(4 << 20, Duration::ZERO, timeout), timeout);
+}
+
+/// The server cannot tell the next command from one that has waited in the client behind the large one.
+#[test]
+#[should_panic(expected = "known issue: the timeout of a large request has closed its connection")]
+fn a_connection_outlasts_the_timeout_of_its_only_request() {
+    let timeout = Duration::from_secs(4);
+    let fixture = start_with_memory_bound(4 << 20, Duration::ZERO, timeout);
+    let mut client = run_dropped_request(&fixture, timeout);
+    _ = client.0.get_mut().write_all(b"QUIT\r\n");
+    assert!(
+        client.read_until_close() == "+OK\r\n",
+        "known issue: the timeout of a large request has closed its connection"
+    );
 }
 
 #[test]

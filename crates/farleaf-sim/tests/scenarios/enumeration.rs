@@ -360,3 +360,51 @@ fn a_short_count_does_not_wait_for_the_end_of_long_ones() {
         "{verb_count} verbs, and a long count has {long_verb_count}"
     );
 }
+
+/// Submits more exact counts and estimates than have permits. Returns their tags.
+fn submit_many_counts(cluster: &mut Cluster, worker: HostId) -> Vec<u64> {
+    load_entries(cluster, worker, 0..5000);
+    cluster.network.set_host_delay(worker, Duration::from_millis(50));
+    let exact_limits = [[u64::MAX; 600].as_slice(), &[0; 100]].concat();
+    let submit_count =
+        |exact_limit| cluster.submit(worker, Request::Count { range: ALL_KEYS, exact_limit });
+    exact_limits.into_iter().map(submit_count).collect()
+}
+
+#[test]
+fn counts_that_wait_for_each_other_succeed_and_delay_no_short_count() {
+    let (mut options, timeout) = (create_options(None, 16), Duration::from_secs(1));
+    options.engine.timeout = timeout;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    let tags = submit_many_counts(&mut cluster, worker);
+    cluster.run_for(timeout);
+    let started_at = cluster.network.get_time();
+    assert_eq!(count_entries(&mut cluster, worker, create_range(0..10), u64::MAX), (10, true));
+    let duration = cluster.network.get_time() - started_at;
+    assert!(duration < timeout / 4, "the short count has taken {duration:?}");
+    assert!(cluster.is_pending(tags[599]), "the long counts have not waited for a timeout");
+    for tag in tags {
+        let result = cluster.wait_for_completion(tag).result;
+        let is_correct = match result {
+            Ok(Response::Count { count, is_exact: true }) => count == 5000,
+            Ok(Response::Count { count, .. }) => count.abs_diff(5000) < 500,
+            _ => false,
+        };
+        assert!(is_correct, "{result:?}");
+    }
+}
+
+#[test]
+fn counts_that_wait_for_each_other_time_out_if_none_advances() {
+    let (mut options, timeout) = (create_options(None, 16), Duration::from_millis(400));
+    options.engine.timeout = timeout;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    submit_many_counts(&mut cluster, worker);
+    cluster.run_for(timeout);
+    assert!(cluster.get_pending_count(Some(worker)) > 300);
+    cluster.get_servers().into_iter().for_each(|it| cluster.network.set_server_paused(it, true));
+    cluster.run_for(timeout * 3 / 2);
+    assert_eq!(cluster.get_pending_count(Some(worker)), 0);
+}

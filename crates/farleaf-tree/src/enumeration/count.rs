@@ -2,18 +2,23 @@
 //!
 //! Both kinds cut the range at the fences of inner nodes and scan the parts. Any cuts partition the range, so a stale
 //! fence costs time or precision, and never biases a count. Pages descend, so that they do not chase a growing tail.
+//!
+//! Memory is limited by page, not by count: a count holds a permit only while it reads a page or a sample, and has only
+//! its span while it waits (journal/bug-counts-reserve-no-memory.md).
 
 use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
 use std::{iter, mem};
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::{Permit, SeededBug, Semaphore, Timestamp};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
 use super::Enumerator;
 use crate::format::node::ROOT;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Error, Response, Span};
+use crate::request::{Bytes, Cause, Error, Response, Span};
 use crate::routes::fences::list_fences;
 
 /// The limit of the first page of a count and of the pages of a sample, which are a few leaves.
@@ -21,6 +26,17 @@ const SHORT_PAGE_ENTRIES: usize = 512;
 const LONG_PAGE_ENTRIES: usize = 4096;
 /// The requests of a worker share this limit on their parallel pages equally, but each may read one.
 const MAX_PARALLEL_ENTRIES: usize = 64 << 10;
+/// At most this many counts keep the parts of a cut range for an exact count, and as many for an estimate.
+const MAX_CUTTING_COUNT: usize = MAX_PARALLEL_ENTRIES / LONG_PAGE_ENTRIES;
+/// The first pages of all counts have this many entries together, and each at least the second number. With the largest
+/// entries, they take about 24 MiB.
+const FIRST_PAGE_ENTRY_LIMIT: usize = MAX_CUTTING_COUNT * SHORT_PAGE_ENTRIES;
+const MIN_FIRST_PAGE_ENTRIES: usize = 64;
+/// The limit on all later pages, which leaves room beside the parallel pages of a few long counts. Each takes up to
+/// 1.25 MiB with its reads, and each round trip of a write waits for the processor time of all.
+const LONG_PAGE_LIMIT: usize = MAX_CUTTING_COUNT + 4;
+/// A count that waits for a permit checks this often per timeout whether other counts have advanced.
+const PROGRESS_CHECKS_PER_TIMEOUT: u32 = 4;
 /// An estimate reads this many nodes of each level, and more while its error is too large.
 const MIN_SAMPLE_COUNT: usize = 64;
 const MAX_SAMPLE_COUNT: usize = 8192;
@@ -28,6 +44,35 @@ const MAX_SAMPLE_COUNT: usize = 8192;
 const MAX_STANDARD_ERROR: f64 = 0.025;
 /// A leaf has up to a tenth as many entries. A smaller sample says too little about leaves that it has missed.
 const MIN_SAMPLED_ENTRIES: f64 = 4096.0;
+
+/// The limits that all counts of a session share. First pages have their own, so a short count waits for no long one.
+pub(super) struct CountLimits {
+    /// A first page takes one for each entry of its limit.
+    first_page_permits: Rc<Semaphore>,
+    long_page_permits: Rc<Semaphore>,
+    estimate_permits: Rc<Semaphore>,
+    /// When a count has last received a page.
+    progressed_at: Cell<Timestamp>,
+}
+
+impl CountLimits {
+    pub(super) fn new() -> Self {
+        Self {
+            first_page_permits: Semaphore::new(FIRST_PAGE_ENTRY_LIMIT),
+            long_page_permits: Semaphore::new(LONG_PAGE_LIMIT),
+            estimate_permits: Semaphore::new(MAX_CUTTING_COUNT),
+            progressed_at: Cell::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum PageKind {
+    First,
+    Long,
+    /// The permit of its estimate covers it.
+    Sampled,
+}
 
 struct Sample {
     entry_count: f64,
@@ -47,12 +92,13 @@ impl Enumerator {
     ) -> Result<Response, Error> {
         let count = Cell::new(0);
         while let Some(whole) = span {
-            let limit = if count.get() == 0 { SHORT_PAGE_ENTRIES } else { LONG_PAGE_ENTRIES };
-            let (page, rest) = self.read_page(id, whole, true, limit).await?;
-            count.update(|count| count + page.len() as u64);
+            let kind = if count.get() == 0 { PageKind::First } else { PageKind::Long };
+            let (page_count, rest) = self.count_page(id, whole, kind).await?;
+            count.update(|count| count + page_count);
             let is_skipped = self.routes.fabric.has_bug(SeededBug("count-first-page"));
             let Some(mut rest) = rest.filter(|_| !is_skipped) else { break };
-            if count.get() <= exact_limit {
+            // With more requests, the share of each is one page at a time.
+            if count.get() <= exact_limit && self.running_count.get() <= MAX_CUTTING_COUNT {
                 // Each part but the lowest has the leaves of one parent.
                 let mut parts = self.cut_span(id, rest, 2).await;
                 rest = parts.pop().expect("a span has a part");
@@ -60,7 +106,7 @@ impl Enumerator {
                 let next_parts =
                     iter::from_fn(|| (count.get() <= exact_limit).then(|| parts.next())?);
                 let add_part = async |part| {
-                    let part_count = self.count_part(id, part, LONG_PAGE_ENTRIES).await?;
+                    let part_count = self.count_part(id, part, PageKind::Long).await?;
                     count.update(|count| count + part_count);
                     Ok(())
                 };
@@ -82,6 +128,7 @@ impl Enumerator {
     /// Returns the estimate for `span`, and whether a sample has had all of its leaves. It is the mean of samples, weighted
     /// by their sizes.
     async fn estimate_entries(&self, id: RequestId, span: Span) -> Result<(u64, bool), Error> {
+        let _permit = self.acquire_permit(id, &self.count_limits.estimate_permits, 1).await?;
         let root = self.retry_read(id, async || self.routes.read_node(ROOT).await).await;
         let (root_level, mut sample_count) = (root.map_or(1, |root| root.level), MIN_SAMPLE_COUNT);
         let (mut total_count, mut entry_count, mut sum, mut variance) = (0, 0.0, 0.0, 0.0);
@@ -129,7 +176,7 @@ impl Enumerator {
                 parts = self.choose_sample(&parts, sample_count);
             }
         }
-        let count_part = async |part| self.count_part(id, part, SHORT_PAGE_ENTRIES).await;
+        let count_part = async |part| self.count_part(id, part, PageKind::Sampled).await;
         let counts = self.map_parts(parts, SHORT_PAGE_ENTRIES, count_part).await?;
         if is_sampled {
             relative_variance += get_relative_variance(&counts);
@@ -159,13 +206,63 @@ impl Enumerator {
         parts
     }
 
-    async fn count_part(&self, id: RequestId, part: Span, page_limit: usize) -> Result<u64, Error> {
+    async fn count_part(&self, id: RequestId, part: Span, kind: PageKind) -> Result<u64, Error> {
         let (mut span, mut count) = (Some(part), 0);
         while let Some(whole) = span {
-            let (page, rest) = self.read_page(id, whole, true, page_limit).await?;
-            (span, count) = (rest, count + page.len() as u64);
+            let (page_count, rest) = self.count_page(id, whole, kind).await?;
+            (span, count) = (rest, count + page_count);
         }
         Ok(count)
+    }
+
+    /// Returns the number of entries in the highest page of `span`, and the rest of `span`.
+    async fn count_page(
+        &self,
+        id: RequestId,
+        span: Span,
+        kind: PageKind,
+    ) -> Result<(u64, Option<Span>), Error> {
+        let limits = &self.count_limits;
+        let (limit, _permit) = match kind {
+            PageKind::First => {
+                let limit = (FIRST_PAGE_ENTRY_LIMIT / self.running_count.get())
+                    .clamp(MIN_FIRST_PAGE_ENTRIES, SHORT_PAGE_ENTRIES);
+                (limit, Some(self.acquire_permit(id, &limits.first_page_permits, limit).await?))
+            }
+            PageKind::Long => {
+                let permit = self.acquire_permit(id, &limits.long_page_permits, 1).await?;
+                (LONG_PAGE_ENTRIES, Some(permit))
+            }
+            PageKind::Sampled => (SHORT_PAGE_ENTRIES, None),
+        };
+        let (page, rest) = self.read_page(id, span, true, limit).await?;
+        limits.progressed_at.set(self.routes.fabric.get_time());
+        Ok((page.len() as u64, rest))
+    }
+
+    /// Waits for `unit_count` units of `permits`. The request `id` times out meanwhile only if no count advances.
+    async fn acquire_permit(
+        &self,
+        id: RequestId,
+        permits: &Rc<Semaphore>,
+        unit_count: usize,
+    ) -> Result<Permit, Error> {
+        if let Some(permit) = permits.try_acquire(unit_count) {
+            return Ok(permit);
+        }
+        let (worker, mut acquisition) = (&self.routes.worker, pin!(permits.acquire(unit_count)));
+        let interval = worker.options.timeout / PROGRESS_CHECKS_PER_TIMEOUT;
+        loop {
+            let started_at =
+                worker.pending.get_start_time(id).ok_or(Error::NotApplied(Cause::Cancelled))?;
+            let progressed_at = self.count_limits.progressed_at.get();
+            worker.pending.set_timeout_start(id, started_at.max(progressed_at));
+            if let Some(permit) =
+                self.routes.fabric.run_with_timeout(interval, &mut acquisition).await
+            {
+                return Ok(permit);
+            }
+        }
     }
 
     /// Runs `read_part` on as many of `parts` at a time as the share of this request has pages of `page_limit`.
@@ -178,7 +275,8 @@ impl Enumerator {
         let (mut parts, mut running, mut results) =
             (parts.into_iter(), FuturesOrdered::new(), Vec::new());
         loop {
-            let share = (MAX_PARALLEL_ENTRIES / page_limit).div_ceil(self.running_count.get());
+            let share = (MAX_PARALLEL_ENTRIES / page_limit)
+                .div_ceil(self.running_count.get().min(MAX_CUTTING_COUNT));
             running.extend(
                 parts.by_ref().take(share.saturating_sub(running.len())).map(|it| read_part(it)),
             );

@@ -15,6 +15,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::Purpose;
 
+use self::count::CountLimits;
 use crate::entries::Entries;
 use crate::key::{copy_bytes, join_key};
 use crate::pending::RequestId;
@@ -26,11 +27,12 @@ const MAX_READ_COUNT: u32 = 4;
 pub(crate) struct Enumerator {
     routes: Rc<Routes>,
     running_count: Cell<usize>,
+    count_limits: CountLimits,
 }
 
 impl Enumerator {
     pub(crate) fn new(routes: Rc<Routes>) -> Rc<Self> {
-        Rc::new(Self { routes, running_count: Cell::new(0) })
+        Rc::new(Self { routes, running_count: Cell::new(0), count_limits: CountLimits::new() })
     }
 
     /// Starts a [`Request::Count`] or a [`Request::ListKeys`].
