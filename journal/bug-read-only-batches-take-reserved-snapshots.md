@@ -20,4 +20,4 @@
 
 **Cost.** A server can have 64 snapshots instead of 32, within the same `--snapshot-memory`. A server of an earlier release still counts all snapshots together. One in 32,768 snapshots of an earlier release has the tag of a lower priority by chance.
 
-**Tests.** `the_batches_of_many_workers_leave_snapshots_for_dumps` counted the time with exactly 32 snapshots, which no longer means a full server. It now keeps 31, and each dump must get the last. The others are `a_batch_of_reads_succeeds_beside_a_writer_while_all_snapshots_are_kept`, `the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps`, `clients_leave_snapshots_for_dumps_below_format_level_5` and `the_tag_of_an_id_selects_the_limit_and_brief_snapshots_count_for_no_other`.
+**Tests.** `the_batches_of_many_workers_leave_snapshots_for_dumps` counted the time with exactly 32 snapshots, which no longer means a full server. It now counts the snapshots that share the limit of dumps, in every round, and `the_batches_of_many_workers_leave_the_last_snapshot_for_a_dump` keeps 31 of them. The test of one worker makes the same count, and catches the seeded bug `take-reserved-snapshots`. Both had checked that only at the moments of dumps, until an independent review noted it. The others are `a_batch_of_reads_succeeds_beside_a_writer_while_all_snapshots_are_kept`, `the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps`, `clients_leave_snapshots_for_dumps_below_format_level_5` and `the_tag_of_an_id_selects_the_limit_and_brief_snapshots_count_for_no_other`.

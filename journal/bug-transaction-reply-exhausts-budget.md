@@ -13,7 +13,7 @@ The default pipeline of redis-py is a transaction, and usually has small values.
 - A batch that only reads reserves each value once instead of twice, so 1,024 keys fit into the shared 120 MiB.
 - When the shared memory has gone, a batch may borrow up to 10 MiB of the reserve, as long as half of the reserve remains.
 
-With only that fix, the same load still added 263 MiB, because the worker copied every value into the outcome of the batch. It now moves them, and two runs added 202 and 205 MiB. No command of another user failed, and the slowest took 0.56 s.
+With only that fix, the same load still added 263 MiB, because the worker copied every value into the outcome of the batch. It now moves them, and two runs added 202 and 205 MiB. No command of another user failed, and the slowest took 0.56 s. A later report of 261 MiB came from a build without that move. With it, 14 further runs added 122 to 216 MiB, and with it reverted two added 251 and 269.
 
 To discard a large result and run the batch again would not work for a batch with writes. It would also come too late, since the worker holds the values of all running batches before the server sees their size.
 

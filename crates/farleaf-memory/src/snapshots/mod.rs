@@ -80,6 +80,10 @@ impl Snapshots {
         (list.len(), sum_used_bytes(&list))
     }
 
+    pub(crate) fn count_kept_snapshots(&self) -> usize {
+        self.read_list().iter().filter(|it| it.priority != SnapshotPriority::Brief).count()
+    }
+
     fn read_list(&self) -> RwLockReadGuard<'_, Vec<Snapshot>> {
         self.list.read().expect(NO_PANIC)
     }

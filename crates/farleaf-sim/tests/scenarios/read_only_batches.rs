@@ -158,17 +158,18 @@ fn take_reserved_snapshots(cluster: &mut Cluster, worker: HostId) {
     execute_all(cluster, worker, creations);
 }
 
-/// Clients keep all snapshots of a low priority, and batches of large values need theirs for long.
-#[test]
-fn the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps() {
-    let options = create_options(None, 64);
+/// Returns the most snapshots that count toward the limit of dumps in any round, while clients keep all of a low priority,
+/// and batches of large values need theirs for long. Without a `seeded_bug`, dumps also take all of theirs once.
+fn count_snapshots(seeded_bug: Option<SeededBug>) -> usize {
+    let mut options = create_options(None, 64);
+    options.network.seeded_bug = seeded_bug;
     let mut cluster = Cluster::new(1, options);
     let [writer, reader] = [(); 2].map(|()| cluster.connect_worker());
     let keys = Vec::from_iter((0..600).map(create_key));
     execute_all(&mut cluster, writer, keys.iter().map(|it| create_put(it, &[0; MAX_VALUE_BYTES])));
     let creations = vec![Request::CreateLowPrioritySnapshot; MAX_LOW_PRIORITY_SNAPSHOTS];
     let _kept = execute_all(&mut cluster, writer, creations);
-    let (mut tags, mut has_dumped) = (Vec::new(), false);
+    let (mut tags, mut max_count, mut has_dumped) = (Vec::new(), 0, seeded_bug.is_some());
     let neighbors = [0, 1].map(|index| Bytes::from_vec([&keys[index], &b"+"[..]].concat()));
     for round in 0..2000 {
         let puts = neighbors.iter().map(|key| create_put(key, &create_value(round)));
@@ -180,16 +181,30 @@ fn the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps() {
             tags.push(cluster.submit(reader, create_read_batch(&neighbors)));
         }
         let memory = cluster.network.get_memory(cluster.get_servers()[0]).unwrap();
+        max_count = max_count.max(memory.count_kept_snapshots());
         if memory.measure_snapshots().0 > MAX_LOW_PRIORITY_SNAPSHOTS + 1 && !has_dumped {
             // Its snapshots would otherwise end between the attempts of a creation.
             cluster.network.set_host_paused(reader, true);
             take_reserved_snapshots(&mut cluster, writer);
             cluster.network.set_host_paused(reader, false);
+            cluster.wait_until(|it| count_kept_snapshots(it) == MAX_LOW_PRIORITY_SNAPSHOTS);
             has_dumped = true;
         }
     }
     assert!(tags.into_iter().all(|tag| cluster.wait_for_completion(tag).result.is_ok()));
     assert!(has_dumped, "the batches have never had two snapshots");
+    max_count
+}
+
+fn count_kept_snapshots(cluster: &Cluster) -> usize {
+    cluster.network.get_memory(cluster.get_servers()[0]).unwrap().count_kept_snapshots()
+}
+
+#[test]
+fn the_batches_of_one_worker_take_no_snapshot_that_is_reserved_for_dumps() {
+    assert_eq!(count_snapshots(None), MAX_LOW_PRIORITY_SNAPSHOTS);
+    let count = count_snapshots(Some(SeededBug("take-reserved-snapshots")));
+    assert!((MAX_LOW_PRIORITY_SNAPSHOTS + 2..=MAX_SNAPSHOTS).contains(&count), "count={count}");
 }
 
 /// Reads all entries during a re-replication. Returns how many groups then await their copy, and how many of those
@@ -301,9 +316,19 @@ fn a_batch_of_reads_beside_a_writer_waits_for_no_delayed_member_without_its_keys
     assert!((0..4).any(is_prompt), "known issue: a batch of reads waits for every member");
 }
 
-/// Every batch and every snapshot for a dump must succeed, although clients and other dumps keep all but one.
 #[test]
 fn the_batches_of_many_workers_leave_snapshots_for_dumps() {
+    assert_eq!(count_rounds_without_free_snapshot(0), 0);
+}
+
+#[test]
+fn the_batches_of_many_workers_leave_the_last_snapshot_for_a_dump() {
+    count_rounds_without_free_snapshot(MAX_SNAPSHOTS - MAX_LOW_PRIORITY_SNAPSHOTS - 1);
+}
+
+/// Every batch and every snapshot for a dump must succeed, although clients keep all of a low priority, and other dumps
+/// keep `dump_count`. Returns the number of rounds, of 1,000, in which a further dump would have been refused.
+fn count_rounds_without_free_snapshot(dump_count: usize) -> usize {
     let mut options = create_options(None, 64);
     options.network.round_trip = Duration::from_millis(10);
     let mut cluster = Cluster::new(1, options);
@@ -313,10 +338,9 @@ fn the_batches_of_many_workers_leave_snapshots_for_dumps() {
     execute_all(&mut cluster, writer, keys.iter().map(|key| create_put(key, b"value")));
     let _kept = [(); MAX_LOW_PRIORITY_SNAPSHOTS]
         .map(|()| cluster.execute(writer, Request::CreateLowPrioritySnapshot).unwrap());
-    let creations = vec![Request::CreateSnapshot; MAX_SNAPSHOTS - MAX_LOW_PRIORITY_SNAPSHOTS - 1];
-    let _dumped = execute_all(&mut cluster, dumper, creations);
+    let _dumped = execute_all(&mut cluster, dumper, vec![Request::CreateSnapshot; dump_count]);
     cluster.take_completions().for_each(drop);
-    let mut read_tags = vec![None; readers.len()];
+    let (mut read_tags, mut full_round_count) = (vec![None; readers.len()], 0);
     for round in 0..1000 {
         cluster.submit(writer, create_put(&create_key(2), &create_value(round)));
         for (&reader, tag) in readers.iter().zip(&mut read_tags) {
@@ -329,6 +353,29 @@ fn the_batches_of_many_workers_leave_snapshots_for_dumps() {
         }
         cluster.run_for(Duration::from_millis(10));
         assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
+        full_round_count += usize::from(count_kept_snapshots(&cluster) == MAX_SNAPSHOTS);
     }
     assert_eq!(cluster.get_pending_count(Some(dumper)), 0);
+    full_round_count
+}
+
+#[test]
+fn a_cancelled_batch_of_reads_reads_no_further_large_values() {
+    let mut cluster = Cluster::new(1, create_options(None, 64));
+    let worker = cluster.connect_worker();
+    let keys = Vec::from_iter((0..600).map(create_key));
+    execute_all(&mut cluster, worker, keys.iter().map(|it| create_put(it, &[0; MAX_VALUE_BYTES])));
+    let mut count_verbs = |is_cancelled: bool| {
+        let initial_count = cluster.network.get_executed_verb_count(worker);
+        let tag = cluster.submit(worker, create_read_batch(&keys));
+        cluster.run_verbs(worker, 100);
+        if is_cancelled {
+            cluster.cancel_request(worker, tag);
+        }
+        assert_eq!(cluster.wait_for_completion(tag).result.is_err(), is_cancelled);
+        cluster.run_for(Duration::from_millis(200));
+        cluster.network.get_executed_verb_count(worker) - initial_count
+    };
+    let [_, complete_count, cancelled_count] = [false, false, true].map(&mut count_verbs);
+    assert!(cancelled_count < complete_count / 2, "{cancelled_count} of {complete_count} verbs");
 }

@@ -97,7 +97,9 @@ impl BatchReader {
         for attempt in 0..OPTIMISTIC_ATTEMPT_COUNT {
             if !pending.is_pending(id) {
                 return Ok(None);
-            } else if let Some(values) = self.try_lookups(keys, &mut leaves, attempt == 0).await? {
+            } else if let Some(values) =
+                self.try_lookups(id, keys, &mut leaves, attempt == 0).await?
+            {
                 return Ok(Some(values));
             }
             self.fabric.count_event("read_only_batch_retried");
@@ -111,7 +113,7 @@ impl BatchReader {
                     Err(Error::SnapshotEnded(_)) => {}
                     result => return result.map(Some),
                 }
-            } else if let Some(values) = self.try_lookups(keys, &mut leaves, true).await? {
+            } else if let Some(values) = self.try_lookups(id, keys, &mut leaves, true).await? {
                 return Ok(Some(values));
             }
         }
@@ -122,6 +124,7 @@ impl BatchReader {
     /// an attempt that cannot succeed reads no key.
     async fn try_lookups(
         &self,
+        id: RequestId,
         keys: &[Bytes],
         leaves: &mut [Option<NodeId>],
         may_be_stale: bool,
@@ -133,7 +136,8 @@ impl BatchReader {
         if !may_be_stale && locked.count() > 1 {
             return Ok(None);
         }
-        let lookups = join_all(keys.iter().map(|key| self.reader.read_located_value(key))).await;
+        let lookups =
+            join_all(keys.iter().map(|key| self.reader.read_located_value(id, key))).await;
         let mut values = Vec::with_capacity(keys.len());
         for (lookup, leaf) in lookups.into_iter().zip(&mut *leaves) {
             let located = lookup?;

@@ -6,6 +6,7 @@ use super::Reader;
 use super::envelope::FullValue;
 use super::lookup::StoredResult;
 use crate::format::overflow::decode_reference;
+use crate::pending::RequestId;
 use crate::request::{Bytes, Cause, Error};
 
 /// A value that a key has had during its lookup.
@@ -17,9 +18,11 @@ pub(crate) struct LocatedValue {
 }
 
 impl Reader {
-    /// Returns `None` if the overflow nodes of the value were reused before they were read.
+    /// Returns `None` if the overflow nodes of the value were reused before they were read, or if the request `id`
+    /// has ended while the lookup waited for its turn to read them.
     pub(crate) async fn read_located_value(
         &self,
+        id: RequestId,
         key: &[u8],
     ) -> Result<Option<LocatedValue>, Error> {
         let result = self.scheduler.start_stored_lookup(key).await;
@@ -27,10 +30,13 @@ impl Reader {
             result.map_err(|_| Error::NotApplied(Cause::NoBackup))?;
         let Some(stored) = value else { return Ok(Some(LocatedValue { value: None, leaf })) };
         let reader = &self.scheduler.overflow_reader;
-        let _permit = match stored.as_stored().is_overflow() {
+        let permit = match stored.as_stored().is_overflow() {
             true => Some(reader.byte_permits.acquire(decode_reference(&stored.bytes).0).await),
             false => None,
         };
+        if permit.is_some() && !self.context.worker.pending.is_pending(id) {
+            return Ok(None);
+        }
         let (value, leaf) = match Box::pin(reader.envelopes.read_full_value(key, stored)).await {
             None => return Ok(None),
             Some(FullValue::Plain(value)) => (value, leaf),

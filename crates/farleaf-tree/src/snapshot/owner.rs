@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farleaf_fabric::Semaphore;
 use farleaf_fabric::control::{SNAPSHOT_TIMEOUT, SnapshotPriority};
+use farleaf_fabric::{SeededBug, Semaphore};
 use farleaf_pool::{CreationFailure, PoolSnapshot, SnapshotLinks};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -57,7 +57,11 @@ impl SnapshotOwner {
     /// Makes one attempt to create a snapshot for a batch.
     pub(crate) async fn try_create_snapshot(self: &Rc<Self>) -> Option<SnapshotHandle> {
         let _lock = self.creation_lock.acquire(1).await;
-        let result = self.session.create_snapshot(&self.links, SnapshotPriority::Brief).await;
+        let priority = match self.fabric.has_bug(SeededBug("take-reserved-snapshots")) {
+            true => SnapshotPriority::Normal,
+            false => SnapshotPriority::Brief,
+        };
+        let result = self.session.create_snapshot(&self.links, priority).await;
         Some(self.add_snapshot(Arc::new(result.ok()?)))
     }
 
