@@ -42,4 +42,4 @@ A pending client cannot be told from an attacker. A sustained flood can therefor
 
 ## Tests
 
-Five tests in `farleaf-memory/tests/memory/handshakes.rs` failed before the fix. `connections_and_handshake_time_are_bounded` had asserted that an idle connection keeps a new one out. It now asserts that refusal with two authenticated connections, and the timeout as before.
+Five tests in `farleaf-memory/tests/memory/handshakes.rs` failed before the fix. `connections_and_handshake_time_are_bounded` had asserted that an idle connection keeps a new one out. It now asserts that refusal with two authenticated connections, and the timeout as before. That left nothing to show that pending connections count toward the limit, which `connections_that_have_not_authenticated_count_toward_the_limit` does now. `a_handshake_outlasts_a_flood_of_further_connections` is an expected failure for what remains.

@@ -10,22 +10,26 @@ import { createClient } from "redis";
 
 const port = Number(env.FARLEAF_PORT);
 
+async function connectIoredis(options) {
+  const client = new Redis(port, "127.0.0.1", {
+    autoResendUnfulfilledCommands: false,
+    enableOfflineQueue: false,
+    commandTimeout: 3000,
+    ...options,
+  }).on("error", () => {});
+  await once(client, "ready");
+  return (words) => client.call(...words);
+}
+
 const connectors = {
   async "node-redis"() {
     const client = createClient({ url: `redis://127.0.0.1:${port}` }).on("error", () => {});
     await client.connect();
     return (words) => client.sendCommand(words);
   },
-  async ioredis() {
-    const client = new Redis(port, "127.0.0.1", {
-      autoResendUnfulfilledCommands: false,
-      enableOfflineQueue: false,
-      commandTimeout: 3000,
-      socketTimeout: 3000,
-    }).on("error", () => {});
-    await once(client, "ready");
-    return (words) => client.call(...words);
-  },
+  ioredis: () => connectIoredis({ socketTimeout: 3000 }),
+  // This client keeps its connection after a timeout, so only the server can stop a late write.
+  "ioredis-without-socket-timeout": () => connectIoredis({}),
 };
 
 const sendCommand = await connectors[argv[2]]();

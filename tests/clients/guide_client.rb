@@ -6,7 +6,12 @@ require "redis"
 $stdout.sync = true
 client = Redis.new(host: "127.0.0.1", port: Integer(ENV["FARLEAF_PORT"]), timeout: 3, reconnect_attempts: 0)
 $stdin.each_line do |line|
-  puts client.pipelined { |pipeline| line.split(";").each { |command| pipeline.call(*command.split) } }.last
+  commands = line.split(";").map(&:split)
+  if commands.one?
+    puts client.call(*commands.first)
+  else
+    puts client.pipelined { |pipeline| commands.each { |command| pipeline.call(*command) } }.last
+  end
 rescue Redis::BaseError
   puts "error"
 end

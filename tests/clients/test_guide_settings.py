@@ -27,6 +27,11 @@ COMMANDS: dict[str, list[str | Path]] = {
     "redis-py": [sys.executable, PROGRAM.with_suffix(".py"), "redis-py"],
     "valkey-glide": [sys.executable, PROGRAM.with_suffix(".py"), "valkey-glide"],
     "ioredis": ["node", PROGRAM.with_suffix(".js"), "ioredis"],
+    "ioredis-without-socket-timeout": [
+        "node",
+        PROGRAM.with_suffix(".js"),
+        "ioredis-without-socket-timeout",
+    ],
     "node-redis": ["node", PROGRAM.with_suffix(".js"), "node-redis"],
     "redis-rb": ["ruby", PROGRAM.with_suffix(".rb")],
 }

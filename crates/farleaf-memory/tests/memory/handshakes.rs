@@ -154,6 +154,16 @@ fn a_connection_beyond_the_limit_of_unauthenticated_ones_closes_the_oldest() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a flood of connections has closed a handshake")]
+fn a_handshake_outlasts_a_flood_of_further_connections() {
+    let server = start_server(false, |_| {});
+    let connect = |_| StagedClient::connect_many(&server, 1, 1).remove(0);
+    let client = connect(0);
+    let _flood: Vec<_> = (0..MAX_PENDING_COUNT + 1).map(connect).collect();
+    assert!(client.is_silent(), "known issue: a flood of connections has closed a handshake");
+}
+
+#[test]
 fn an_incomplete_hello_of_more_than_4_kib_closes_its_connection() {
     let server = start_server(true, |_| {});
     let mut client = StagedClient::connect_many(&server, 1, 1).remove(0);

@@ -202,6 +202,22 @@ impl Drop for SetOnDrop<'_> {
     }
 }
 
+/// No timeout can close the idle connections.
+#[test]
+fn connections_that_have_not_authenticated_count_toward_the_limit() {
+    let server = start_server(|options| {
+        options.max_connections = 2;
+        options.handshake_timeout = Duration::from_secs(600);
+    });
+    let mut first = TcpClient::connect(&server);
+    let mut idle = TcpClient::connect_without_handshake(&server);
+    for _ in 0..3 {
+        let next = TcpClient::connect_without_handshake(&server);
+        assert_eq!(std::mem::replace(&mut idle, next).wait_for_close(), MESSAGE_BYTES);
+    }
+    assert_eq!(first.list_leases().leases, []);
+}
+
 #[test]
 fn connections_and_handshake_time_are_bounded() {
     let server = start_server(|options| {
