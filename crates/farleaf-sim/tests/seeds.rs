@@ -152,6 +152,15 @@ fn seeds_catch_a_log_that_lacks_what_clients_have_seen() {
     }
 }
 
+/// The `random_plans_catch_*` tests of `durability.rs` catch the same bugs within seconds.
+#[test]
+#[ignore = "it runs up to 3,000 seeds for each bug: cargo test -p farleaf-sim --test seeds -- --ignored general_seeds"]
+fn general_seeds_catch_an_old_image_and_a_reply_before_its_sync() {
+    for bug in [SeededBug("trust-old-image"), SeededBug("reply-before-sync")] {
+        assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
+    }
+}
+
 #[test]
 fn seeds_catch_a_log_without_backpressure() {
     let seeds = (0..MAX_SEEDS).filter(|&seed| {
