@@ -72,6 +72,18 @@ impl GroupCopy<'_> {
         self.decode_state(read_word(link, self.locate_copy_word()).await?).await
     }
 
+    /// Revokes the lease that is copying the group, unless it has a session.
+    pub(super) async fn revoke_command(&self) -> Result<(), JoinError> {
+        let link = get_link(self.lease, self.transfer.target);
+        let word = read_word(link, self.locate_copy_word()).await?;
+        let holder = decode_holder(word).filter(|_| word != get_group_marker(self.transfer));
+        let table = self.lease_tables.get_table(0).await?;
+        if table.leases.iter().any(|it| Some(it.id) == holder && !it.is_retained) {
+            self.displace_copy_word(word).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn check_complete(&self) -> Result<bool, JoinError> {
         let link = get_link(self.lease, self.transfer.target);
         Ok(read_word(link, self.locate_copy_word()).await? == get_group_marker(self.transfer))

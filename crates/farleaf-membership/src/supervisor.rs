@@ -13,6 +13,7 @@ use super::avoidance::Avoidance;
 use super::commit_log::CommitLog;
 use super::copy::Mirror;
 use super::error::{JoinError, SessionEnd};
+use super::heartbeat::MIN_SILENCE;
 use super::joiner::Joiner;
 use super::lease::Lease;
 use super::suspension::Suspension;
@@ -148,7 +149,16 @@ impl Supervisor {
     /// Waits until [`Supervisor::is_mirrored`] holds for `table`, whose copy has been announced. It may run that
     /// copy, so it must not be cancelled while the session lives.
     pub async fn complete_mirrored_group(&self, table: NodeId) -> Result<(), JoinError> {
-        self.upkeep.transfers.complete_mirrored_group(table).await
+        let Upkeep { transfers, drain, lease, .. } = &self.upkeep;
+        // The lease of a crashed copier would outlast the drain. The change ends that of a live one anyway.
+        let revoke_copier = async {
+            drain.wait_for_request().await;
+            lease.fabric.sleep(MIN_SILENCE).await;
+            transfers.revoke_copying_command(table).await?;
+            std::future::pending().await
+        };
+        let completion = pin!(transfers.complete_mirrored_group(table));
+        select(completion, pin!(revoke_copier)).await.factor_first().0
     }
 
     /// Returns whether the replicas of `node` change in the next epoch. It must not be locked until then.

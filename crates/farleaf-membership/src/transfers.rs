@@ -204,6 +204,11 @@ impl Transfers {
         Ok(())
     }
 
+    /// Revokes a copier of the group of `table` that has no session.
+    pub(super) async fn revoke_copying_command(&self, table: NodeId) -> Result<(), JoinError> {
+        self.get_urgent_group(table).revoke_command().await
+    }
+
     pub(super) fn is_moving(&self, node: NodeId) -> bool {
         self.find_transfer(node).is_some_and(Transfer::is_move)
     }

@@ -134,7 +134,6 @@ fn a_writer_finishes_the_copy_of_a_killed_copier() {
 /// The machine of the first command crashes while the change of a second one drains the writer
 /// (journal/bug-copy-lock-outlasts-drain.md).
 #[test]
-#[should_panic(expected = "known issue: a copy lock outlasts the drain")]
 fn a_planned_change_after_the_crash_of_a_copier_interrupts_no_write() {
     for seed in 0..24 {
         let mut replacement = Replacement::start(seed, None);
@@ -149,7 +148,6 @@ fn a_planned_change_after_the_crash_of_a_copier_interrupts_no_write() {
         replacement.cluster.kill_host(command, Crash::Machine);
         replacement.write_until(16, |it| it.network.get_event_count("shard_moved") > 0);
         let counts = replacement.finish().get_counts();
-        assert_eq!(counts.not_applied, 0, "seed {seed}");
-        assert!(counts.unknown == 0, "known issue: a copy lock outlasts the drain: seed {seed}");
+        assert_eq!((counts.unknown, counts.not_applied), (0, 0), "seed {seed}");
     }
 }
