@@ -1,4 +1,4 @@
-# Open: a copy lock outlasts the drain
+# A copy lock outlasted the drain
 
 **Found by** the test suite. `a_writer_finishes_the_copy_of_a_killed_copier` had been changed to allow it.
 
@@ -16,4 +16,16 @@ The original test no longer shows it: neither did 80 seeds, nor 210 crashes at i
 | The commit is acknowledged before the mirror has it, and keeps its lock | Not built | Every unlock would have to wait for the deferred writes. |
 | A draining writer marks the copy as void, and skips the mirror | Not built | The copy word must still name the copier, so that the next one revokes it first. It has no spare bit. |
 
-**Test.** `a_planned_change_after_the_crash_of_a_copier_interrupts_no_write` is expected to fail.
+**Fix.** The first attempt revoked at once. A writer now revokes a copier without a session only after it has waited for that copy for the shortest silence timeout, 0.5 s, during a drain. It then has the other half of the drain to copy the group itself.
+The change ends the lease of a live command anyway, and the command joins again.
+
+| Seeds of 24 with unknown outcomes, on later code | Without the fix | With it |
+| --- | --- | --- |
+| A crash, at 20 MB/s | 6 | 0 |
+| No crash, at 6 MB/s | 0 | 0 |
+| No crash, at 3 MB/s | 3 | 4 |
+| No crash, at 2 MB/s | 13 | 12 |
+
+**Limit.** The drain is still forced if the copies that the writers wait for take longer than the rest of it, as on those slow links, or if the crashed copier was a worker with a session.
+
+**Test.** `a_planned_change_after_the_crash_of_a_copier_interrupts_no_write` was an expected failure.

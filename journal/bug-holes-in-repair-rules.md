@@ -79,7 +79,7 @@ These pools had 16,128 nodes and about 15,000 values of 3,000 bytes, and lost a 
 **Open, for long keys that differ early.** Those do not compress. Three ways to make room were rejected:
 
 - Joining ranges makes the surviving keys between them unavailable, and brings their deleted neighbors back.
-- A restore that takes the whole reserve would leave no node for the deletes in other ranges.
+- A restore that takes the whole reserve would leave no node for the deletes in other ranges, nor for its own splits. With that change, all 15 repairs of the expected failure fitted. But it gains only two nodes in each group of 256, while the list grows with the lost share of the pool.
 - A mark in the leaf instead of a range needs a new node format, and a check in every read.
 
 **Tests.** `a_full_pool_with_long_keys_has_room_for_its_repair` and `a_compressed_list_has_the_same_ranges_and_classes`. `a_full_pool_with_long_keys_that_share_no_prefix_has_room_for_its_repair` is an expected failure.

@@ -23,4 +23,4 @@ A rollback also flags its node for the catch-up, since a lease of 0.5.0 has left
 A first version did so in every shard, which hid the seeded bug `zero-lock-words-first`. No test has such a lease of 0.5.0.
 
 **Tests.** `no_lock_word_names_an_ended_lease_after_2_s_of_a_re_replication` was an expected failure. `a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks` required more than 20 lock words before its writes,
-and now requires as many marks. Its limit is unchanged.
+and now requires as many marks of that lease at the same moment. Its limit is unchanged.

@@ -37,7 +37,7 @@ configuration overwritten at once, and a crash between body and header would hav
 | Some bits of the lease id | They are taken from the randomness or from the tag of the process. |
 | A field of `Open`, which the lease table reports beside the level of the server | Chosen. One call per member answers both questions. |
 
-The check is a courtesy: a paused program has no lease. Safety comes from the new epoch and from the refusal of a configuration above a program's level.
+The check is a courtesy: a paused program has no lease, and nor has one that is reconnecting. Directly after a restart of all memory servers, an independent, model-run test upgraded 2 of 8 pools beside an old `serve`, which then refused the pool. An ended lease does not tell its level, or whether its program still runs, so the manual states that limit. Safety comes from the new epoch and from the refusal of a configuration above a program's level.
 
 The server speaks first in the handshake, so it sends its lowest wire version and the number of higher ones. This release has one version, and accepts a peer that has it in its range.
 

@@ -1,10 +1,11 @@
 # Restoring the weakened fault tests
 
-Fifteen fault tests had been relaxed, deleted or disabled, and nobody had checked that. This entry covers eleven of them, and a test that ignored a result. Each was first run in its old form. Three then showed a bug, which is fixed, and one needed a shorter wait. One more bug stays open.
+Fifteen fault tests had been relaxed, deleted or disabled, and nobody had checked that. The first table has 14 rows: 13 for eleven of those changes, two of which concerned two tests each, and one for a test that ignored a result.
+Each was first run in its old form. Three then showed a bug, and one needed a shorter wait. One more bug was found beside them. All are fixed. [A second review](#the-second-review) found further gaps.
 
 | Test | Old form | Relaxed form, and its commit | What failed in the old form | Today's form |
 | --- | --- | --- | --- | --- |
-| `a_writer_finishes_the_copy_of_a_killed_copier` | No unknown outcome | 16 after the crash of a machine, `d8dfa40e` | Nothing. The [bug](bug-copy-lock-outlasts-drain.md) now needs a second command, and is open. | The old form, and an expected failure for that bug |
+| `a_writer_finishes_the_copy_of_a_killed_copier` | No unknown outcome | 16 after the crash of a machine, `d8dfa40e` | Nothing. The [bug](bug-copy-lock-outlasts-drain.md) needed a second command. | The old form, and a test of that bug |
 | `a_rolling_restart_under_load_fails_no_request` | No session fails, in 6 seeds | No such check, `c3a2969c` | Seed 10 of 12, by a [bug](bug-stop-after-planned-change.md) | That check in 12 seeds |
 | `a_group_on_the_target_of_a_move_is_not_rolled_forward` | A seeded bug of that rule | No seeded bug, `c3a2969c` | The rule is gone, since a mirror takes every commit. The successor catches none of three existing bugs. | **Replaced.** `a_write_that_the_primary_loses_during_a_move_reaches_the_new_replica` reads the write from the former mirror, and catches `roll-forward-skips-mirrors`. The successor stays. |
 | `a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf` | No further attempt | Any number after a repair, `f8140582` | 35 attempts, by a [bug](bug-two-workers-settle-one-lease.md) | The old form |
@@ -19,4 +20,18 @@ Fifteen fault tests had been relaxed, deleted or disabled, and nobody had checke
 | `writers_that_are_2_s_apart_split_no_more_leaves` | 1.1 times the splits | 1.2 times, `ce01e181` | 1.125 times, by a [bug](bug-late-inserts-not-counted.md) | The old form, at 1.0 times |
 | `up_keeps_the_memory_servers_of_a_stopped_pool_until_it_is_recovered` | It ignored the result of its first `recover`. | | Nothing | It checks the report and the exit status of each. |
 
-The searches for the other bugs of the log still use only seeds with at most four workers. A search that succeeds among fewer plans is no weaker.
+## The second review
+
+An independent, model-run review found these tests still weaker than their first forms.
+
+| Test | What was weaker | Result of the strict form | Today's form |
+| --- | --- | --- | --- |
+| `a_failed_dump_keeps_the_previous_file` | `854d42af` also accepted the error of a snapshot. | A bug. A dump whose pool stopped before it started again advised `--no-snapshot`, which cannot help. It now reports a failed scan. | The old form. `a_dump_whose_pool_stops_before_its_restart_reports_a_failed_scan` forces that order. |
+| `a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks` | It counted the marks that had ever been set, and not those that the writes meet. | It passes. | More than 20 marks of the ended lease before the writes. Marks have replaced the lock words of the first form. |
+| The searches of `search_quick_seeds` | They took the first 3,000 suitable seeds, and so went beyond seed 3,000. | They pass. | Only seeds below 3,000. A search that succeeds among fewer of those is no weaker. |
+| The general seeds, for three bugs of durability | Only plans with a chosen fault had to catch them. | Seed 53 catches `reply-before-sync`, and seed 1448 `trust-old-image`, after 20 minutes of CPU time. Both pass without the bug. The search for `read-without-stamp` had caught nothing when it was stopped after 35 minutes on four busy threads, before seed 3,000. So that part may fail, and is not restored. | The old form for the first two, as `general_seeds_catch_an_old_image_and_a_reply_before_its_sync`, which CI ignores for its duration |
+| `no_remembered_tail_or_forecast_leads_to_a_removed_leaf` | It does not catch `keep-reset-images` alone. | None of 60 seeds does. That is no bug, since a second rule protects the same writes. | `appends_across_a_recovery_catch_old_images_alone` is the old form, as an expected failure that CI ignores for its duration. |
+| `a_truncated_or_corrupted_image_gives_an_empty_server` | Damage to a page had to be noticed in only 40 of 150 seeds. The test of version 2 did not check the incarnation. | It passes. | Each of the 600 seeds damages bytes in use, and must give an empty server. Free slots have a test of their own. Version 2 requires a new incarnation and epoch 0. |
+| `the_largest_image_is_within_its_bound` | Its first bound was the room that a start required, and now it is a formula of the test. | It fails. After a million retired lease ids, the image outgrows what the start has allocated, as the manual says. To allocate that always would take up to 48 MiB more for each server, and 130 KiB for each slot. | `the_first_start_allocates_the_space_of_the_largest_image` is an expected failure. |
+| `a_scan_overtakes_rolling_deletes` | It had been an expected failure. | It passes. | `b488fbd7` had restored its first form, and `a_scan_finds_the_oldest_entry_behind_rolling_deletes` requires all 24 seeds. |
+| `count_absent_keys` in `large_values.rs` | `2b3c1b8f` waited for the readmission before the scan. | It passes. | The old form |
