@@ -1,4 +1,4 @@
-# Open: some series of pauses keep locks for over 2 s
+# Bug: some series of pauses kept locks for over 2 s
 
 **Found by** model-run tests of the fix for [slow holders](bug-slow-holders.md), and of each later rule.
 

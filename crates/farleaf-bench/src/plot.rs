@@ -26,7 +26,7 @@ enum PlotKind {
 pub(crate) struct PlotArguments {
     kind: PlotKind,
     /// Reports from --json. Those with the same label form one line, and the default label is the
-    /// workload, the driver and the write mode
+    /// workload and the driver
     #[arg(value_name = "[LABEL=]FILE", required = true)]
     reports: Vec<String>,
     /// The SVG file
