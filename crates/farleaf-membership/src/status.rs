@@ -226,6 +226,11 @@ async fn read_status_with_restarts(
     for _ in 0..MAX_RESTARTS {
         match read_status_once(&joiner, scope).await {
             Err(error) if joiner.is_retryable(&error) => {
+                // If no server answers, a new command would fail, and each further attempt would wait for a timeout.
+                if error.is_silence() {
+                    let contacts = joiner.survey_servers().await?;
+                    contacts.iter().for_each(|contact| contact.link.close());
+                }
                 sleep_randomly(fabric, TICK).await;
             }
             result => return result,

@@ -23,6 +23,8 @@ use crate::words::Words;
 
 /// It is shorter than the silence after which a client suspects a server.
 const MAX_SUSPENSION: Duration = Duration::from_millis(200);
+/// A longer time between two checks means that the server was paused or starved, and so could take no renewal.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const NO_PANIC: &str = "no thread panics with the lock of the snapshots";
 
 struct Snapshot {
@@ -33,6 +35,8 @@ struct Snapshot {
     /// Until when the writes wait for its confirmation. Its creator may have failed, so that ends long before it expires.
     awaited_until: Timestamp,
     expires_at: Timestamp,
+    /// The time of its last renewal or of the last check of its expiry.
+    checked_at: Timestamp,
 }
 
 impl Snapshot {
@@ -136,6 +140,7 @@ impl Snapshots {
                 contents,
                 awaited_until: now + MAX_SUSPENSION,
                 expires_at: now + SNAPSHOT_TIMEOUT,
+                checked_at: now,
             });
             Ok(())
         })
@@ -153,7 +158,7 @@ impl Snapshots {
     pub(crate) fn renew_snapshot(&self, id: SnapshotId, now: Timestamp) -> Result<(), Refusal> {
         self.update_list(now, |list| {
             let snapshot = find_snapshot(list, id)?;
-            snapshot.expires_at = now + SNAPSHOT_TIMEOUT;
+            (snapshot.expires_at, snapshot.checked_at) = (now + SNAPSHOT_TIMEOUT, now);
             snapshot.get_contents().map(drop).ok_or(Refusal::SnapshotOutOfMemory)
         })
     }
@@ -170,6 +175,12 @@ impl Snapshots {
     /// Ends the snapshots that were not renewed, and frees the copies of those that have run out of memory.
     pub(crate) fn expire_snapshots(&self, now: Timestamp) {
         self.update_list(now, |list| {
+            for Snapshot { expires_at, checked_at, .. } in list.iter_mut() {
+                // Another thread may have read the clock later.
+                let interval = now.max(*checked_at) - *checked_at;
+                *expires_at = *expires_at + interval.saturating_sub(MAX_CHECK_INTERVAL);
+                *checked_at = *checked_at + interval;
+            }
             list.retain(|snapshot| now < snapshot.expires_at);
             let exhausted =
                 list.iter_mut().filter_map(|it| it.contents.take_if(|it| it.is_exhausted()));

@@ -234,11 +234,29 @@ fn writes_to_unused_space_end_snapshots_whose_tables_exceed_the_limit() {
     assert_eq!(((0..8).filter(is_live).count(), memory.measure_snapshots().1), (3, max_bytes));
 }
 
+/// Expires the snapshots of a server that runs from `start` to `end`.
+fn run_expiry_checks(memory: &Memory, start: Duration, end: Duration) {
+    for step in 1..=100 {
+        memory.expire_snapshots(Timestamp(0) + start + (end - start) * step / 100);
+    }
+}
+
+#[test]
+fn the_time_for_which_a_server_is_paused_ends_no_snapshot() {
+    let (memory, mut client) = create_filled_memory();
+    create_snapshot(&mut client, FIRST);
+    let resumed_at = 6 * SNAPSHOT_TIMEOUT;
+    run_expiry_checks(&memory, resumed_at, resumed_at + SNAPSHOT_TIMEOUT / 2);
+    assert_eq!(memory.measure_snapshots().0, 1);
+    run_expiry_checks(&memory, resumed_at + SNAPSHOT_TIMEOUT / 2, resumed_at + SNAPSHOT_TIMEOUT);
+    assert_eq!(memory.measure_snapshots().0, 0);
+}
+
 #[test]
 fn a_snapshot_outlasts_an_epoch_and_ends_by_release_timeout_or_reset() {
     let ends: [fn(&Arc<Memory>); 3] = [
         |memory| _ = connect(memory).run_call(Call::ReleaseSnapshot { snapshot: FIRST }),
-        |memory| memory.expire_snapshots(Timestamp(0) + SNAPSHOT_TIMEOUT),
+        |memory| run_expiry_checks(memory, SNAPSHOT_TIMEOUT / 2, SNAPSHOT_TIMEOUT),
         |memory| {
             _ = connect(memory).run_call(Call::Reset { incarnation: INCARNATION, epoch: Epoch(1) })
         },
@@ -247,7 +265,7 @@ fn a_snapshot_outlasts_an_epoch_and_ends_by_release_timeout_or_reset() {
         let (memory, mut client) = create_filled_memory();
         create_snapshot(&mut client, FIRST);
         client.run_call(Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(1) });
-        memory.expire_snapshots(Timestamp(0) + SNAPSHOT_TIMEOUT / 2);
+        run_expiry_checks(&memory, Duration::ZERO, SNAPSHOT_TIMEOUT / 2);
         assert_eq!(read_snapshot(&mut connect(&memory).with_lease(2), FIRST, 0, 8), [1; 8]);
         end_snapshot(&memory);
         let refusal = Answer::Refused(Refusal::UnknownSnapshot);

@@ -63,6 +63,26 @@ fn measure_status(pool: &mut Pool) -> farleaf_membership::Status {
 }
 
 #[test]
+fn a_running_status_fails_soon_after_all_servers_fall_silent() {
+    let mut failure_count = 0;
+    for delay_ms in [1, 2, 3, 5, 8] {
+        let mut pool = Pool::with_workers(1, 4, 1);
+        pool.network.options.round_trip = milliseconds(1);
+        let addresses = pool.get_addresses();
+        let (_, output) = pool.network.spawn_task(async move |fabric| {
+            farleaf_membership::measure_status(&fabric, &addresses).await
+        });
+        pool.network.run_for(milliseconds(delay_ms));
+        pool.servers.iter().for_each(|&server| pool.network.set_server_paused(server, true));
+        pool.network.run_for(Duration::from_secs(8));
+        let result = output.take();
+        assert!(result.is_some(), "the status still runs, and delay_ms is {delay_ms}");
+        failure_count += usize::from(result.is_some_and(|it| it.is_err()));
+    }
+    assert!(failure_count > 1);
+}
+
+#[test]
 fn the_status_reports_a_stall_only_while_no_worker_wins_its_vote() {
     let mut pool = Pool::with_workers(1, 4, 2);
     for (index, is_stalled) in [(0, false), (1, true)] {
