@@ -130,7 +130,6 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A write that has timed out in a connected client can still run](bug-client-timeout-below-server.md)
 - [Inserts of a closed loop take more round trips](bug-closed-loop-insert-latency.md)
 - [The 2 s bound on locks has conditions](bug-conditions-of-lock-bound.md)
-- [A copy lock outlasts the drain](bug-copy-lock-outlasts-drain.md)
 - [Inserts wait for seconds while a member has 150 to 350 ms of delay](bug-inserts-with-slow-member.md)
 - [Writes to a shared key time out before a lag is detected](bug-lagging-worker-on-shared-key.md)
 - [An overloaded `serve` replies late on a busy host](bug-late-replies-on-busy-host.md)
@@ -139,7 +138,6 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A write exceeded the 2 s bound after one cut](bug-lock-bound-after-one-cut.md)
 - [A lookup just before a running range delete can take 62 round trips](bug-lookup-beside-range-delete.md)
 - [`recover` could lead to old values without an accepted loss](bug-old-data-after-recovery.md)
-- [Some series of pauses keep locks for over 2 s](bug-pauses-below-lease-time.md)
 - [A long DELRANGE of a connected client stops if much input is behind it](bug-range-delete-stops-behind-unread-input.md)
 - [Slow workers can hold all copy locks of a re-replication](bug-slow-copiers-hold-all-slots.md)
 - [A slow worker cannot change a hot key visibly](bug-slow-worker-on-hot-key.md)
@@ -176,6 +174,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Writes that had waited in a connected client ran after a pause of `serve`](bug-blocked-input-runs-late.md)
 - [`bulk_delete` did not end while inserts continued](bug-bulk-delete-follows-inserts.md)
 - [A cancelled batch blocked its lowest key without end](bug-cancelled-batch-blocks-its-anchor.md)
+- [A cancelled batch of reads still read all of its large values](bug-cancelled-batch-reads-values.md)
 - [`serve` drops an intermediate certificate, and refuses valid files](bug-certificate-files-misread.md)
 - [`check` failed while an evicted server was being reset](bug-check-fails-during-reset.md)
 - [`check` reported replica mismatches in a healthy pool](bug-check-false-replica-mismatch.md)
@@ -191,6 +190,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [`COMMAND INFO` exceeds the memory bound](bug-command-info-exceeds-memory.md)
 - [Concurrent loads computed for longer than a lease](bug-concurrent-loads-outlast-lease.md)
 - [The copy to a new server got that server evicted, again and again](bug-copy-evicts-its-target.md)
+- [A copy lock outlasted the drain](bug-copy-lock-outlasts-drain.md)
 - [A cost test that depends on its seed](bug-cost-test-depends-on-seed.md)
 - [Pipelines of counts had no memory bound, and starved writes](bug-counts-reserve-no-memory.md)
 - [One crash after an exchange of addresses lost keys](bug-crash-after-exchanged-addresses.md)
@@ -242,6 +242,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A distant reader never got a large value that was overwritten often](bug-hot-large-value-starves-reader.md)
 - [An idempotency key accepted another request](bug-idempotency-hash-collision.md)
 - [Idle connections blocked `/ready`](bug-idle-connections-block-readiness.md)
+- [The polls of idle workers grew with the square of the fleet](bug-idle-doorbell-polls.md)
 - [A holder keeps an idle leaf locked for four times the pause of a sender](bug-idle-locks-after-paused-sender.md)
 - [An idle `serve` stays above its memory bound](bug-idle-serve-keeps-freed-memory.md)
 - [An image could exceed the free space that a start had required](bug-image-exceeds-capacity.md)
@@ -281,16 +282,19 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [An observer fails when the epoch changes](bug-observer-meets-new-epoch.md)
 - [One server or observer keeps other processes out](bug-odd-server-blocks-join.md)
 - [`recover` and `check` said `ok` for a pool that did not serve every key](bug-ok-without-service.md)
+- [Snapshots timed out on an old memory server in a pool of level 5](bug-old-memory-server-at-level-5.md)
 - [A second, older dump brought deleted keys back](bug-older-dump-restores-deleted-keys.md)
 - [Six deviations in messages, exit statuses and escaping](bug-output-deviations.md)
 - [Overlapping batches deadlocked and timed out](bug-overlapping-batches-deadlock.md)
 - [An overload with many depots misdirected more reads](bug-overload-misdirects-reads.md)
 - [Shorter overwrites used up the reserve of a full pool](bug-overwrites-use-reserve.md)
+- [A paused `restore --overwrite` resumed over later writes](bug-overwriting-restore-resumes.md)
 - [A server ignored the memory limit of its own cgroup](bug-own-cgroup-limit-ignored.md)
 - [The layout of many leaves in one poll could outlast a lease](bug-packing-outlasts-lease.md)
 - [Four faults of the parcel examples](bug-parcel-examples.md)
 - [Partial failures of one link kept the whole pool unusable](bug-partial-network-failures.md)
 - [A graceful close gave the large writes of others an unknown outcome](bug-partly-consumed-request.md)
+- [Some series of pauses kept locks for over 2 s](bug-pauses-below-lease-time.md)
 - [A pending eviction turned one crash into a loss](bug-pending-eviction.md)
 - [`recover` reported success just before the pool stopped](bug-pending-recovery-ignored.md)
 - [Go-redis could run a pipeline twice](bug-pipeline-resent-after-tryagain.md)
@@ -390,12 +394,14 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A write waited for the shard of a leaf that no longer had its key](bug-stale-route-to-unwritable-leaf.md)
 - [After `recover`, a running compute server wrote to an unlinked leaf](bug-stale-tail-after-recovery.md)
 - [A stall of all memory servers ended every session](bug-stall-ends-sessions.md)
+- [A stall of the memory servers ended the snapshots of a live creator](bug-stall-ends-snapshots.md)
 - [A server with a stalled disk stayed a member, and no client could join](bug-stalled-disk-not-evicted.md)
 - [A start deleted an image that it had not loaded](bug-start-deletes-damaged-image.md)
 - [A start deleted its image and exited if one `fsync` failed](bug-start-deletes-image.md)
 - [A new server could be taken for an old image](bug-start-record-collision.md)
 - [An overloaded machine ended the leases of its holders](bug-starved-holders-lose-leases.md)
 - [`status` called a serving pool stopped, and its shards lost](bug-status-calls-slow-servers-lost.md)
+- [A running `status` took 35 s to report that no server answers](bug-status-retries-silence.md)
 - [The steps of a finished batch counted toward the limit of pending operations](bug-steps-count-as-pending.md)
 - [A rolling restart reported a failed session](bug-stop-after-planned-change.md)
 - [A graceful stop applies half of a transaction](bug-stop-divides-transaction.md)
