@@ -47,3 +47,7 @@ Each worker also has its own connections. The frames of 1,200 simulated workers 
 These costs grow with the workers and not with the machines. The library already starts with one thread, and adds more under load. `serve` cannot do that, since a connection stays on its thread, and a default of one thread would limit every single `serve` to one core. One worker per process that the other threads feed would remove the costs, and was not built.
 
 **Test.** `eight_times_the_workers_move_no_more_bytes_per_operation` is expected to fail. An operation takes 1.45 times the bytes with 400 workers as with 50.
+
+## Run 4: at half of that rate
+
+**Question.** Runs 2 and 3 were offered all that the links carry, so they cannot tell an overload from a failed recovery. Does the same fleet get through the same faults at 1M, which is half of its peak?
