@@ -18,6 +18,8 @@
 
 **The same in a stall of the pool.** We had suspected that, and wrongly dismissed it after runs with 20,000 and 60,000 small `SET`s. A later independent, model-run test showed it with 4,000 `SET`s of 60 KB and a fault of 3.2 s. Input expires in three ways: by its own timer, when an operation of its connection times out, and when another one in its lane does. Only the first applied the rule, and which came first was a race. The others failed one window and one socket buffer per timeout, and their replies kept `socketTimeout` of ioredis from closing the connection. All three now call one function. With the links of `serve` cut twice and the pool paused once, 2,246, 2,534 and 1,858 keys were reverted before, and none after.
 
+**The same behind a long count.** The same test ran a count of 6 s on a connection with 5,000 `SET`s per second. Its full socket raised no event, so nothing checked its timer until the count ended and restarted it. The maintenance now checks every connection with waiting input, also while its operations run. 9,030 of 60,000 writes ran late before, and none after (`a_write_that_waits_behind_a_long_count_fails_at_its_timeout`). A count that waits for earlier counts is exempt, since 128 of them end together (`a_pipeline_of_counts_may_take_longer_than_the_timeout`).
+
 **Cost.** A connection with 16 KiB or more of input that times out before it starts is closed, also in an overload or in a failover that outlasts the timeout. Its commands fail until then, for at most one timeout, even if they are new.
 
 **Limits.** The server still cannot see the age of a command that a network has delayed, or that waits in a client which offers more than the pool can run. A bulk load looks the same.

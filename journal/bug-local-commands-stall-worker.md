@@ -35,6 +35,8 @@ Each figure is from one run without a failed command, on a busy host, in a build
 | `GET`, without a pipeline | 8,403 to 9,532 | 8,592 to 10,341 |
 | `PING`, in pipelines of 64 | 221 to 253 | 318 to 351 |
 
+**Repeated options.** A later independent, model-run test sent `SCAN` with 3,900 `MATCH` options from 25 connections, which failed the writes of other users and delayed replies by up to 2.4 s. Each pattern was compiled, and a command with an operation counts toward no time limit. `HELLO` with 400,000 `SETNAME` options did the same within one command. Only the last pattern is compiled now, and a command with options has at most 1,024 arguments. With that load of `SCAN`s no command fails, and the slowest takes 0.6 s. Requests of 4 MB still hold memory, so [medium commands](bug-waiting-requests-exhaust-budget.md#open-medium-commands-beside-many-large-ones) can fail beside 20 such `HELLO`s. `info_and_config_get_refuse_more_arguments_than_their_limit` tests the limit.
+
 **What remains.** A login waits for one turn of each unauthenticated connection before it, so a flood of handshakes delays new connections.
 
 **Tests.** `a_pipeline_without_operations_yields_to_another_connection`, `the_worker_runs_between_the_turns_of_many_connections`, `a_user_does_not_wait_for_the_turns_of_unauthenticated_connections`, `a_flood_of_failed_logins_is_counted_in_a_few_log_lines` and `a_turn_counts_its_input_as_old_as_the_first_event_that_has_waited_for_it`.

@@ -5,6 +5,8 @@ use crate::users::Role;
 
 /// An error quotes at most this much of an argument.
 const MAX_QUOTED_BYTES: usize = 48;
+/// Options may repeat, so only this limit on the arguments of a command bounds the time to parse them.
+const MAX_OPTION_ARGUMENTS: i64 = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Command {
@@ -114,6 +116,16 @@ pub(crate) struct Specification {
 }
 
 impl Specification {
+    fn has_options(&self) -> bool {
+        matches!(
+            self.command,
+            Command::Key(KeyCommand::Set)
+                | Command::Range(_)
+                | Command::Snapshot
+                | Command::Local(LocalCommand::Hello)
+        )
+    }
+
     #[inline]
     fn get_required_role(&self) -> Role {
         match (self.class, self.command) {
@@ -277,6 +289,8 @@ pub(crate) fn identify_command(arguments: Arguments<'_>, role: Role) -> Result<C
     let (count, arity) = (arguments.len() as i64, specification.arity);
     if role < specification.get_required_role() {
         Err(Refusal::NotPermitted(specification.name))
+    } else if count > MAX_OPTION_ARGUMENTS && specification.has_options() {
+        Err(Refusal::Invalid("a command with options has at most 1024 arguments"))
     } else if count == arity || (arity < 0 && count >= -arity) {
         Ok(specification.command)
     } else {

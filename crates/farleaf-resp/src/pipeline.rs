@@ -63,6 +63,8 @@ pub(crate) struct Pipeline {
     is_closed: bool,
     /// Whether the end of the open transaction closes it.
     closes_after_transaction: bool,
+    /// Whether the next command is a count that has found no room. Earlier counts may take any time to make that.
+    pub(crate) is_count_waiting: bool,
 }
 
 impl Pipeline {
@@ -82,6 +84,7 @@ impl Pipeline {
             lookup_expiry_cause: None,
             is_closed: false,
             closes_after_transaction: false,
+            is_count_waiting: false,
         }
     }
 
@@ -272,6 +275,9 @@ impl Pipeline {
         free_bytes: usize,
         step: &mut Step,
     ) {
+        if self.scheduler.exceeds_batch_limit(sequence, &result) {
+            return self.scheduler.defer_batch();
+        }
         self.estimate.record_result(&result);
         if let Ok(Response::Snapshot(snapshot)) = &result {
             self.session.snapshots.add_snapshot(snapshot.clone());

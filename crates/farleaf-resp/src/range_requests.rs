@@ -63,7 +63,7 @@ fn parse_scan(arguments: Arguments<'_>) -> Result<(Request, Option<Pattern>), Re
             options.next().ok_or(Refusal::Invalid("syntax error: an option of SCAN has no value"))
         };
         if is_keyword(option, "MATCH") {
-            pattern = Some(Pattern::parse(take_operand()?)?);
+            pattern = Some(take_operand()?);
         } else if is_keyword(option, "COUNT") {
             let count = parse_limit(take_operand()?);
             min_count = count.ok_or(Refusal::Invalid("COUNT needs a positive integer"))?;
@@ -77,6 +77,8 @@ fn parse_scan(arguments: Arguments<'_>) -> Result<(Request, Option<Pattern>), Re
             return Err(Refusal::UnknownOption("SCAN", Quoted::new(option)));
         }
     }
+    // As in Valkey, only the last pattern counts.
+    let pattern = pattern.map(Pattern::parse).transpose()?;
     let prefix = pattern.as_ref().map(Pattern::get_prefix).unwrap_or_default();
     let can_match = is_string && prefix.len() <= MAX_KEY_BYTES;
     let range = if can_match { keys::get_prefix_range(prefix) } else { create_empty_range() };

@@ -15,7 +15,7 @@ pub(crate) const OPERATION_BYTES: usize = 512;
 const COPY_COUNT: usize = 2;
 /// The reservation of a lookup whose value can have any size.
 pub(crate) const MAX_LOOKUP_BYTES: usize = OPERATION_BYTES + COPY_COUNT * MAX_VALUE_BYTES;
-const INLINE_VALUE_BYTES: usize = 1024;
+pub(crate) const INLINE_VALUE_BYTES: usize = 1024;
 const INLINE_ENTRY_BYTES: usize = MAX_KEY_BYTES + INLINE_VALUE_BYTES;
 const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
 /// The offsets of an entry in a page, or its RESP headers.

@@ -25,6 +25,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::chains::ChainLink;
+use self::deferral::LimitedBatch;
 use self::ranges::{OrderedKey, PendingRange};
 use crate::reservation::{OPERATION_BYTES, measure_result};
 
@@ -84,7 +85,7 @@ enum State {
         cancellation: Option<Cause>,
     },
     Running,
-    /// A lookup whose result was discarded for lack of memory, and that must run again.
+    /// A lookup or a batch of reads whose result was discarded for lack of memory, and that must run again.
     Deferred,
     /// Part of a combined write, which runs under the sequence of its first operation.
     Combined {
@@ -125,6 +126,7 @@ pub(crate) struct Scheduler {
     written_keys: VecDeque<(Sequence, OrderedKey)>,
     reserved_bytes: usize,
     deferred_count: usize,
+    limited_batch: Option<Box<LimitedBatch>>,
     ranges: VecDeque<PendingRange>,
     range_delete_count: usize,
     /// The range deletes and the batches among `ranges`.
@@ -414,6 +416,7 @@ impl Scheduler {
     pub(crate) fn remove_oldest(&mut self) {
         let Operation { kind, reserved_bytes, .. } = self.operations[0];
         self.operations.pop_front();
+        self.limited_batch = None;
         self.first_sequence = self.first_sequence.wrapping_add(1);
         self.unlinked_count = self.unlinked_count.min(self.operations.len());
         self.reserved_bytes -= reserved_bytes as usize;

@@ -86,8 +86,10 @@ impl EventLoop {
                 .then(|| connection.count_input_bytes())
         };
         self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
+        // A full socket raises no event, and an operation that outlasts the timeout restarts the timer when it ends.
         let is_waiting = connection.account.waiting_lane.is_some()
-            || (connection.is_backlogged() && !connection.is_running());
+            || (connection.is_backlogged()
+                && !(connection.is_running() && connection.pipeline.is_count_waiting));
         // Other connections may have freed the memory that a stalled one lacks.
         if cancelled_length.is_some()
             || connection.is_stalled()

@@ -100,7 +100,9 @@ impl EventLoop {
             self.range_deadlines.remove_request(index, completion.tag);
         }
         let latency = now - received_at;
-        self.counters.record_completion(kind, &completion, latency);
+        if !connection.pipeline.scheduler.exceeds_batch_limit(sequence, &completion.result) {
+            self.counters.record_completion(kind, &completion, latency);
+        }
         // One entry per turn bounds the cost in an overload, when every operation is slow.
         if latency >= self.shared.options.slow_log_threshold && self.slow_logged_at != now {
             self.slow_logged_at = now;

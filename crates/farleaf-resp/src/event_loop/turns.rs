@@ -64,7 +64,7 @@ impl EventLoop {
         let mut grant = self.admission.create_grant(account, count, started_at, dequeued_lane, now);
         // A holder whose reply ends in this turn must queue again, or its pipeline could keep the exemption.
         if grant.is_exempt
-            && connection.pipeline.is_idle()
+            && (connection.pipeline.is_idle() || connection.pipeline.scheduler.has_deferred_batch())
             && connection.socket.get_unsent_length() == 0
         {
             grant.max_batch_value_bytes = usize::MAX;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use farleaf::{Error, Request};
+use farleaf::{Error, MAX_VALUE_BYTES, Request};
 
 use super::{MIN_DIVIDED_BYTES, Pipeline};
 use crate::admission::{Grant, Lane, MAX_WINDOW};
@@ -13,7 +13,7 @@ use crate::parser::ProtocolError;
 use crate::range_requests::parse_range_command;
 use crate::reply_format::{ReplyPlan, Source};
 use crate::requests::{check_key, create_key_request, parse_single_key};
-use crate::reservation::get_listing_count;
+use crate::reservation::{INLINE_VALUE_BYTES, get_listing_count};
 use crate::scheduler::Step;
 use crate::shared::Shared;
 use crate::transaction::Transaction;
@@ -136,6 +136,7 @@ impl Pipeline {
             }
             if self.remaining_keys.is_none() {
                 self.parser.reset();
+                self.is_count_waiting = false;
                 *input = &input[length..];
                 self.expired_length = self.expired_length.saturating_sub(length);
                 self.burst_length += length;
@@ -192,6 +193,13 @@ impl Pipeline {
             self.scheduler.fail_deferred_lookups(cause, turn.step);
         } else if turn.grant.window > 0 {
             let started_at = self.read_timer.limit_start(room.started_at);
+            if self.scheduler.has_deferred_batch() {
+                if !self.check_batch_room(self.replies.get_incomplete_length(), room, turn) {
+                    return false;
+                }
+                room.take_bytes(self.scheduler.resume_batch(started_at, turn.step));
+                room.shortens_page = false;
+            }
             room.take_bytes(self.scheduler.resume_lookups(room.free_bytes, started_at, turn.step));
         }
         !self.scheduler.has_deferred_lookup()
@@ -214,10 +222,12 @@ impl Pipeline {
             return Ok(true);
         }
         let command = self.session.admit_command(arguments)?;
+        self.is_count_waiting =
+            matches!(command, Command::Range(RangeCommand::Count | RangeCommand::Size));
         let is_exec =
             command == Command::Local(LocalCommand::Exec) && self.session.is_in_transaction();
         let is_queued = self.session.queues_command(command);
-        let mut listing_plan = None;
+        let (mut listing_plan, mut read_limit) = (None, None);
         let (mut request, source) = match command {
             _ if is_queued => return self.queue_command(command, input, room, turn),
             Command::Local(command) if !is_exec => {
@@ -280,13 +290,22 @@ impl Pipeline {
             }
             Command::Local(_) => {
                 if !self.check_batch_room(self.session.get_max_value_bytes(), room, turn) {
-                    return Ok(false);
+                    read_limit = self.find_read_limit(room, turn.grant);
+                    if read_limit.is_none() {
+                        return Ok(false);
+                    }
+                    turn.lacks_batch_room = false;
                 }
                 let transaction = self.session.take_transaction()?;
                 self.start_batch(*transaction, true)
             }
         };
         let mut reserved_bytes = self.estimate.get_reservation(&request);
+        if let (Some(max_bytes), Request::Batch(batch)) = (read_limit, &mut request) {
+            self.scheduler.set_limited_batch(Request::Batch(batch.clone()), reserved_bytes);
+            batch.limit_read_bytes(max_bytes);
+            reserved_bytes -= batch.get_operations().len() * MAX_VALUE_BYTES - max_bytes;
+        }
         let read =
             if let Request::AtSnapshot(_, read) = &mut request { read } else { &mut request };
         let is_listing = matches!(read, Request::ListKeys { .. });
@@ -342,6 +361,19 @@ impl Pipeline {
             || self.has_expired_input();
         turn.lacks_batch_room = !has_room;
         has_room
+    }
+
+    /// Returns the bytes of values with which the open transaction may run although it has no room for the largest ones.
+    /// Only one that reads can run again if they do not suffice.
+    #[cold]
+    fn find_read_limit(&self, room: &Room, grant: Grant) -> Option<usize> {
+        // Each key takes about this much while it is looked up, whatever its value.
+        let min_bytes = self.session.get_max_value_bytes() / MAX_VALUE_BYTES * INLINE_VALUE_BYTES;
+        let can_start = self.session.has_read_only_transaction()
+            && room.shortens_page
+            && self.scheduler.get_operation_count() == 0
+            && 2 * min_bytes <= room.free_bytes.max(grant.max_batch_value_bytes);
+        can_start.then(|| room.free_bytes.saturating_sub(min_bytes).max(min_bytes))
     }
 
     fn start_batch(&mut self, transaction: Transaction, is_array: bool) -> (Request, Source) {

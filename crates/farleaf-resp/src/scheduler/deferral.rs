@@ -1,13 +1,60 @@
-//! The lookups that run again, because their first result exceeded the free memory.
+//! The lookups and the batches of reads that run again, because their first result exceeded the free memory.
 
 use std::time::Instant;
 
 use farleaf::{Cause, Error, Request};
 
-use super::{Scheduler, Sequence, State, Step, Submission};
-use crate::reservation::MAX_LOOKUP_BYTES;
+use super::{OperationResult, Scheduler, Sequence, State, Step, Submission};
+use crate::reservation::{MAX_LOOKUP_BYTES, OPERATION_BYTES};
+
+/// The oldest operation, if it is a batch of reads that has started with a limit on its values.
+pub(super) struct LimitedBatch {
+    /// The same batch without that limit, and its reservation.
+    request: Request,
+    reserved_bytes: usize,
+}
 
 impl Scheduler {
+    /// Keeps `request` for the case that the next operation, which must be the only one, exceeds its limit.
+    #[cold]
+    pub(crate) fn set_limited_batch(&mut self, request: Request, reserved_bytes: usize) {
+        self.limited_batch = Some(Box::new(LimitedBatch { request, reserved_bytes }));
+    }
+
+    /// Returns whether `result` means that the operation `sequence` must run again without its limit.
+    #[inline]
+    pub(crate) fn exceeds_batch_limit(&self, sequence: Sequence, result: &OperationResult) -> bool {
+        self.limited_batch.is_some()
+            && sequence == self.first_sequence
+            && matches!(result, Err(Error::NotApplied(Cause::Overloaded)))
+    }
+
+    /// Marks that batch to run again, and releases its reservation.
+    #[cold]
+    pub(crate) fn defer_batch(&mut self) {
+        self.set_reservation(self.first_sequence, OPERATION_BYTES);
+        self.defer_lookup(self.first_sequence);
+    }
+
+    #[inline]
+    pub(crate) fn has_deferred_batch(&self) -> bool {
+        self.limited_batch.is_some() && matches!(self.operations[0].state, State::Deferred)
+    }
+
+    /// Submits the deferred batch with a reservation for any values, and returns that. Its timeout began at `started_at`.
+    #[cold]
+    pub(crate) fn resume_batch(&mut self, started_at: Instant, step: &mut Step) -> usize {
+        let LimitedBatch { request, reserved_bytes } =
+            *self.limited_batch.take().expect("a batch is deferred");
+        let sequence = self.first_sequence;
+        self.set_reservation(sequence, reserved_bytes);
+        let operation = self.get_operation_mut(sequence);
+        (operation.state, operation.submitted_at) = (State::Running, step.now);
+        self.deferred_count -= 1;
+        step.submissions.push(Submission { request, sequence, started_at, reserved_bytes });
+        reserved_bytes
+    }
+
     /// Marks a running lookup, whose result was discarded, to run again.
     #[cold]
     pub(crate) fn defer_lookup(&mut self, sequence: Sequence) {

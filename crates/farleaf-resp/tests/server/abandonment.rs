@@ -10,6 +10,7 @@ use farleaf::blocking::Client;
 use crate::support::*;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+const SLOW_COUNT: usize = 20_000;
 
 /// Checks that the commands of a connection destroy no write that begins `delay` after it has closed.
 fn check_abandoned_range_delete(timeout: Duration, later_commands: &str, delay: Duration) {
@@ -188,6 +189,25 @@ fn commands_that_wait_for_a_range_delete_neither_time_out_nor_block_other_connec
     assert!((0..5000).all(|_| deleter.receive_reply() == "$-1"));
 }
 
+/// Returns a server on which the latency alone makes `COUNTRANGE [old: +` take over three timeouts.
+fn start_with_slow_count() -> (Fixture, Client) {
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(100), 2 * TIMEOUT);
+    client.put_many((0..SLOW_COUNT).map(|index| (format!("old:{index:05}"), [0; 900]))).unwrap();
+    (fixture, client)
+}
+
+/// The replies fill the window, and no later input raises an event.
+#[test]
+fn a_write_that_waits_behind_a_long_count_fails_at_its_timeout() {
+    let (fixture, client) = start_with_slow_count();
+    let mut writer = fixture.connect();
+    writer.send(format!("COUNTRANGE [old: +\r\n{}SET a late\r\n", "PING\r\n".repeat(4100)));
+    assert_eq!(writer.receive_reply(), format!(":{SLOW_COUNT}"));
+    let reply = (0..4101).map(|_| writer.receive_reply()).last().unwrap();
+    assert!(reply.starts_with("-TRYAGAIN "), "{reply}");
+    assert_eq!(client.get("a"), Ok(None));
+}
+
 #[test]
 fn waiting_writes_block_no_read_and_refuse_no_client_that_has_closed_its_sending_side() {
     let (fixture, client) = Fixture::start_with_slow_range(TEST_TIMEOUT);
@@ -252,4 +272,21 @@ fn a_write_that_has_timed_out_in_a_connected_client_does_not_run() {
     assert!(writer.receive_reply().starts_with(':') && writer.receive_reply() == "+OK");
     let is_overwritten = client.get("old:0").unwrap().as_deref() == Some(b"abandoned");
     assert!(!is_overwritten, "known issue: a write that has timed out in its client has run");
+}
+
+/// The batches share a key, so the latency alone makes the first 72 take over three timeouts.
+#[test]
+#[should_panic(expected = "known issue: a write behind a backlog of its connection has run")]
+fn a_write_that_waits_behind_a_backlog_of_its_connection_fails_at_its_timeout() {
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(5), TIMEOUT);
+    let mut writer = fixture.connect();
+    writer
+        .send(String::from_iter((0..200).map(|index| format!("ONCE id{index} INCR counter\r\n"))));
+    sleep(TIMEOUT / 10);
+    writer.send("SET key late\r\n");
+    let reply = (0..=200).map(|_| writer.receive_reply()).last().unwrap();
+    assert!(
+        reply != "+OK" && client.get("key") == Ok(None),
+        "known issue: a write behind a backlog of its connection has run"
+    );
 }

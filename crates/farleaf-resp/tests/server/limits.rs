@@ -121,6 +121,14 @@ fn info_and_config_get_refuse_more_arguments_than_their_limit() {
     Fixture::start().connect().check_script(&[
         (&format!("INFO{}", " x".repeat(1024)), r#""""#),
         (&format!("INFO{}", " x".repeat(1025)), "-ERR INFO takes at most 1024"),
+        (&format!("SCAN 0{}", " MATCH x".repeat(511)), r#"*["0" *[]]"#),
+        (&format!("SCAN 0 MATCH {} MATCH x", "?".repeat(1025)), r#"*["0" *[]]"#),
+        (&format!("SCAN 0{}", " MATCH x".repeat(512)), "-ERR a command with options has at most"),
+        (
+            &format!("HELLO 2{}", " SETNAME x".repeat(512)),
+            "-ERR a command with options has at most",
+        ),
+        (&format!("SET k v{}", " NX".repeat(1022)), "-ERR a command with options has at most"),
         (&format!("CONFIG GET{}", " x".repeat(1024)), "*[]"),
         (&format!("CONFIG GET{}", " x".repeat(1025)), "-ERR CONFIG GET takes at most 1024"),
     ]);

@@ -94,6 +94,44 @@ fn a_multi_get_that_waits_for_memory_fails_at_its_timeout_and_succeeds_later() {
     }
 }
 
+/// The largest values of 200 keys would take 12.5 MiB.
+#[test]
+fn a_transaction_of_reads_waits_for_memory_only_if_its_values_need_it() {
+    let fixture = start_with_memory_bound(16 << 20, Duration::ZERO, TEST_TIMEOUT);
+    let [mut small, mut large] = [0; 2].map(|_| fixture.connect());
+    let keys: String = (0..199).map(|index| format!(" k{index}")).collect();
+    let start_transaction = |client: &mut RawClient, keys: &str, later_command: &str| {
+        client.send(format!("MULTI\r\nMGET{keys}\r\nEXEC\r\n{later_command}"));
+        assert_eq!([0; 2].map(|_| client.receive_reply()), ["+OK", "+QUEUED"]);
+    };
+    let value = format!("{:?}", "v".repeat(farleaf::MAX_VALUE_BYTES));
+    // The slow reader fails if it reaches the end of its reply.
+    run_during_slow_read(&fixture, || {
+        start_transaction(&mut large, &" l".repeat(200), "SET l new\r\n");
+        for _ in 0..3 {
+            start_transaction(&mut small, &format!("{keys} large"), "");
+            assert!(small.receive_reply() == format!("*[*[{}{value}]]", "$-1 ".repeat(199)));
+        }
+        assert!(fixture.connect().run_command("GET l") == value, "the SET has not waited");
+    });
+    assert!(large.receive_reply() == format!("*[*[{}]]", vec![value; 200].join(" ")));
+    assert_eq!(large.receive_reply(), "+OK");
+}
+
+#[test]
+fn a_transaction_whose_values_exceed_the_free_memory_fails_at_its_timeout() {
+    let timeout = Duration::from_secs(4);
+    let fixture = start_with_memory_bound(16 << 20, Duration::ZERO, timeout);
+    run_during_slow_read(&fixture, || {
+        let (mut client, sent_at) = (fixture.connect(), Instant::now());
+        client.send(format!("MULTI\r\n{}EXEC\r\n", create_multi_get(200)));
+        let ([_, _, reply], duration) = ([0; 3].map(|_| client.receive_reply()), sent_at.elapsed());
+        assert!(reply.starts_with("-TRYAGAIN "), "{reply:.80}");
+        assert!((timeout / 2..get_max_reply_time(timeout)).contains(&duration), "{duration:?}");
+        client.check_script(&[("SET k v", "+OK")]);
+    });
+}
+
 /// Each connection has an equal share of the reserve, whichever user it belongs to.
 #[test]
 #[should_panic(expected = "known issue: a reply of 1 MiB has found no memory")]
@@ -309,6 +347,16 @@ fn the_counts_of_many_connections_run_together() {
     let mut clients = [0; 200].map(|_| fixture.connect());
     clients.iter_mut().for_each(|client| client.send("DBSIZE\r\n"));
     clients.iter_mut().for_each(|client| assert_eq!(client.receive_reply(), ":5000"));
+}
+
+/// The first 128 take more than a timeout, and end together.
+#[test]
+fn a_pipeline_of_counts_may_take_longer_than_the_timeout() {
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(100), TIMEOUT);
+    client.bulk_load((0..13_000_u32).map(|index| (index.to_be_bytes(), []))).unwrap();
+    let mut client = fixture.connect();
+    client.send("DBSIZE\r\n".repeat(130));
+    (0..130).for_each(|_| assert_eq!(client.receive_reply(), ":13000"));
 }
 
 /// The slow log has one entry for the operations that finish together.

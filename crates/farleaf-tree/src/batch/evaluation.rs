@@ -47,7 +47,7 @@ pub(super) fn list_keys(batch: &WriteBatch) -> KeyList {
     keys
 }
 
-fn find_key_index(keys: &[Bytes], operation: &BatchOperation) -> usize {
+pub(super) fn find_key_index(keys: &[Bytes], operation: &BatchOperation) -> usize {
     keys.binary_search(operation.get_key()).expect("keys has every key of the batch")
 }
 

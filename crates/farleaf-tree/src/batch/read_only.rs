@@ -13,11 +13,11 @@ use farleaf_pool::layout::NodeId;
 use futures::channel::oneshot;
 use futures::future::join_all;
 
-use super::evaluation::{evaluate_reads, list_keys};
+use super::evaluation::{evaluate_reads, find_key_index, list_keys};
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::read::Reader;
+use crate::read::{ReadAllowance, Reader};
 use crate::request::{Bytes, Error, Request, Response, SnapshotHandle};
 use crate::snapshot::{SnapshotOwner, SnapshotReader};
 
@@ -69,15 +69,20 @@ impl BatchReader {
 
     async fn run_batch(self: Rc<Self>, id: RequestId) {
         let pending = &self.worker.pending;
-        let keys = match pending.get_request(id).as_deref() {
-            Some(Request::Batch(batch)) => list_keys(batch),
+        let (keys, max_bytes) = match pending.get_request(id).as_deref() {
+            Some(Request::Batch(batch)) => (list_keys(batch), batch.get_max_read_bytes()),
             _ => return,
         };
-        let Some(values) = self.read_values(id, &keys).await.transpose() else { return };
+        let Some(values) = self.read_values(id, &keys, max_bytes).await.transpose() else { return };
         let result = match pending.get_request(id).as_deref() {
-            Some(Request::Batch(batch)) => {
-                values.map(|it| Response::Batch(evaluate_reads(batch, &keys, it)))
-            }
+            Some(Request::Batch(batch)) => values.and_then(|values| {
+                // A repeated key returns its value again, and a read of a snapshot has had no allowance.
+                let get_length =
+                    |it| values[find_key_index(&keys, it)].as_ref().map_or(0, Bytes::len);
+                ReadAllowance::new(max_bytes)
+                    .take_bytes(batch.get_operations().iter().map(get_length).sum())?;
+                Ok(Response::Batch(evaluate_reads(batch, &keys, values)))
+            }),
             _ => return,
         };
         pending.complete(id, result, None);
@@ -88,6 +93,7 @@ impl BatchReader {
         self: &Rc<Self>,
         id: RequestId,
         keys: &[Bytes],
+        max_bytes: usize,
     ) -> Result<Option<Values>, Error> {
         let pending = &self.worker.pending;
         let mut leaves = Vec::from_iter(keys.iter().map(|key| {
@@ -98,7 +104,7 @@ impl BatchReader {
             if !pending.is_pending(id) {
                 return Ok(None);
             } else if let Some(values) =
-                self.try_lookups(id, keys, &mut leaves, attempt == 0).await?
+                self.try_lookups(id, keys, max_bytes, &mut leaves, attempt == 0).await?
             {
                 return Ok(Some(values));
             }
@@ -113,7 +119,9 @@ impl BatchReader {
                     Err(Error::SnapshotEnded(_)) => {}
                     result => return result.map(Some),
                 }
-            } else if let Some(values) = self.try_lookups(id, keys, &mut leaves, true).await? {
+            } else if let Some(values) =
+                self.try_lookups(id, keys, max_bytes, &mut leaves, true).await?
+            {
                 return Ok(Some(values));
             }
         }
@@ -126,6 +134,7 @@ impl BatchReader {
         &self,
         id: RequestId,
         keys: &[Bytes],
+        max_bytes: usize,
         leaves: &mut [Option<NodeId>],
         may_be_stale: bool,
     ) -> Result<Option<Values>, Error> {
@@ -136,8 +145,10 @@ impl BatchReader {
         if !may_be_stale && locked.count() > 1 {
             return Ok(None);
         }
+        let allowance = ReadAllowance::new(max_bytes);
         let lookups =
-            join_all(keys.iter().map(|key| self.reader.read_located_value(id, key))).await;
+            join_all(keys.iter().map(|key| self.reader.read_located_value(id, key, &allowance)))
+                .await;
         let mut values = Vec::with_capacity(keys.len());
         for (lookup, leaf) in lookups.into_iter().zip(&mut *leaves) {
             let located = lookup?;

@@ -1,5 +1,7 @@
 //! Lookups that also name the leaf that decides their value, for [batches that only read](crate::batch).
 
+use std::cell::Cell;
+
 use farleaf_pool::layout::NodeId;
 
 use super::Reader;
@@ -17,6 +19,20 @@ pub(crate) struct LocatedValue {
     pub(crate) leaf: Option<NodeId>,
 }
 
+/// The bytes of values that the lookups of one batch may still read. It is `None` once they have exceeded them.
+pub(crate) struct ReadAllowance(Cell<Option<usize>>);
+
+impl ReadAllowance {
+    pub(crate) fn new(max_bytes: usize) -> Self {
+        Self(Some(max_bytes).into())
+    }
+
+    pub(crate) fn take_bytes(&self, byte_count: usize) -> Result<(), Error> {
+        self.0.update(|free_bytes| free_bytes?.checked_sub(byte_count));
+        self.0.get().map(drop).ok_or(Error::NotApplied(Cause::Overloaded))
+    }
+}
+
 impl Reader {
     /// Returns `None` if the overflow nodes of the value were reused before they were read, or if the request `id`
     /// has ended while the lookup waited for its turn to read them.
@@ -24,19 +40,25 @@ impl Reader {
         &self,
         id: RequestId,
         key: &[u8],
+        allowance: &ReadAllowance,
     ) -> Result<Option<LocatedValue>, Error> {
         let result = self.scheduler.start_stored_lookup(key).await;
         let StoredResult { value, leaf } =
             result.map_err(|_| Error::NotApplied(Cause::NoBackup))?;
         let Some(stored) = value else { return Ok(Some(LocatedValue { value: None, leaf })) };
         let reader = &self.scheduler.overflow_reader;
-        let permit = match stored.as_stored().is_overflow() {
-            true => Some(reader.byte_permits.acquire(decode_reference(&stored.bytes).0).await),
-            false => None,
+        let overflow_bytes =
+            stored.as_stored().is_overflow().then(|| decode_reference(&stored.bytes).0);
+        allowance.take_bytes(overflow_bytes.unwrap_or(0))?;
+        let permit = match overflow_bytes {
+            Some(byte_count) => Some(reader.byte_permits.acquire(byte_count).await),
+            None => None,
         };
         if permit.is_some() && !self.context.worker.pending.is_pending(id) {
             return Ok(None);
         }
+        // Another lookup may have exceeded the allowance meanwhile.
+        allowance.take_bytes(0)?;
         let (value, leaf) = match Box::pin(reader.envelopes.read_full_value(key, stored)).await {
             None => return Ok(None),
             Some(FullValue::Plain(value)) => (value, leaf),
@@ -46,6 +68,8 @@ impl Reader {
                 (value?, None)
             }
         };
+        let length = value.as_ref().map_or(0, Vec::len);
+        allowance.take_bytes(length.saturating_sub(overflow_bytes.unwrap_or(0)))?;
         Ok(Some(LocatedValue { value: value.map(Bytes::from_vec), leaf }))
     }
 }

@@ -48,6 +48,7 @@ use std::task;
 
 use self::block_lookups::BlockLookups;
 pub(crate) use self::envelope::{Decision, EnvelopeReader};
+pub(crate) use self::located::ReadAllowance;
 use self::locator::Locator;
 use self::operation::Job;
 use self::page::Page;

@@ -47,6 +47,7 @@ pub struct WriteBatch {
     operations: Vec<BatchOperation>,
     /// The index of the first operation of each group but the first.
     group_starts: Vec<usize>,
+    max_read_bytes: Option<u32>,
 }
 
 impl WriteBatch {
@@ -131,6 +132,17 @@ impl WriteBatch {
     pub fn is_read_only(&self) -> bool {
         let is_read = |it: &_| matches!(it, BatchOperation::Get(_) | BatchOperation::Check(_));
         self.operations.iter().all(is_read)
+    }
+
+    /// Makes a batch that only reads fail with [`Cause::Overloaded`](crate::Cause::Overloaded) as soon as its values
+    /// exceed `max_bytes`. It is for the memory budget of the RESP server.
+    #[doc(hidden)]
+    pub fn limit_read_bytes(&mut self, max_bytes: usize) {
+        self.max_read_bytes = max_bytes.try_into().ok();
+    }
+
+    pub(crate) fn get_max_read_bytes(&self) -> usize {
+        self.max_read_bytes.map_or(usize::MAX, |it| it as usize)
     }
 
     /// Iterates over the operations of each group.
