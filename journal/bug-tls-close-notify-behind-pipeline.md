@@ -22,4 +22,6 @@ Two stricter proofs were built for TLS and removed again. *No proof* accepts not
 
 No other proof exists. The alert can be at the end of the client's send buffer, and nothing that the client sends overtakes it. To keep the bound, the server would have to empty that buffer once per timeout, which is 2.3 MB per second for each connection. With finite memory it must then fail every import that runs more slowly, at each attempt. That is worse than this bug, which a client avoids by closing its socket.
 
+A later attempt let all waiting input age whatever completes. It [cancels these commands in time, and ends every long import](bug-backlog-of-connection-runs-late.md).
+
 **Tests.** `a_close_notify_behind_more_than_a_window_of_commands_cancels_them`, and the expected failure `a_close_notify_behind_more_input_than_the_server_buffers_cancels_it`.
