@@ -51,7 +51,7 @@ But 1,000 clients that read their replies slowly still exceeded the bound, while
 
 A sequence of large `MGET`s, pages, `DEL`s and `GET`s added 276 to 310 MiB before, and 239 to 246 after.
 
-**What remains.** Memory that was freed within the last 100 ms is not counted. Of 16 runs with 1,000 clients, two added 270 and 271 MiB, where the bound with those connections is 267 without the cache.
+**What remains.** Memory that was freed within the last 100 ms is not counted. Of 16 runs with 1,000 clients, two added 270 and 271 MiB, where the bound with those connections is 267 without the cache. A later attempt did not reproduce that: 15 runs added 224 to 256 MiB, and three of those gave the purging thread the lowest priority. So a purge on the thread that closes the connections was not built. That search found [another excess](bug-cancelled-batch-reads-values.md).
 
 **Cost.** Half of the heap is no longer on huge pages. In four alternating pairs of runs on a busy host, the CPU time of `serve` changed by -18, +5, 0 and +12% for `GET`, by -7, +8, +9 and +21% for `SET`, and
 by -15, +41, +6 and +13% for `RANGE`. The RESP figures of the benchmarks are from before this change.
