@@ -256,7 +256,8 @@ impl Directory {
         }
     }
 
-    /// Waits for a listing of `member` that starts after this call. Concurrent callers share one.
+    /// Waits for a listing of `member` that starts after this call. Concurrent callers share one. The future
+    /// may be dropped, and another caller then repeats its listing.
     pub(crate) async fn refresh_table(&self, member: usize) {
         let table = &self.tables[member];
         let target_count = table.started_count.get() + 1;
@@ -266,6 +267,10 @@ impl Directory {
                 continue;
             }
             table.started_count.set(target_count);
+            let _listing_guard = scopeguard::guard((), |()| {
+                table.started_count.set(table.finished_count.get());
+                self.updated.notify_all();
+            });
             let Ok(listing) = self.lease.links[member].list_leases().await else {
                 self.lease.links[member].close();
                 return std::future::pending().await;
@@ -277,7 +282,6 @@ impl Directory {
             self.replace_ended(table, listing.leases.iter().filter_map(get_age).collect());
             table.leases.replace(listing.leases.into_iter().map(|info| (info.id, info)).collect());
             table.finished_count.set(target_count);
-            self.updated.notify_all();
         }
     }
 

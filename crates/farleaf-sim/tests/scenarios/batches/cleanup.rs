@@ -3,14 +3,16 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::{LeaseId, SeededBug};
 use farleaf_memory::PlannedStop;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId};
 use farleaf_tree::{Entries, Request, Write, WriteBatch};
 use fastrand::Rng;
+use futures::FutureExt;
 
 use super::{Stage, run_batch};
+use crate::raw_peer::RawPeer;
 use crate::support::{create_key, create_options, create_range, get_value, load_entries};
 
 const RESTORE_STALE_VALUE: SeededBug = SeededBug("restore-stale-value");
@@ -272,4 +274,25 @@ fn a_range_delete_or_a_load_that_has_met_a_batch_finishes_before_a_planned_stop(
         cluster.wait_for_recovery();
         cluster.finish();
     }
+}
+
+/// A batch that fails while it waits for a key drops its `check_live`, and with it a listing that others share.
+#[test]
+fn a_dropped_listing_of_the_leases_blocks_no_later_one() {
+    let mut cluster = create_cluster(1, None, Duration::from_secs(5));
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let check_leases = async |RawPeer { session, .. }: &RawPeer| {
+        let (fabric, timeout) = (&session.fabric, Duration::from_secs(1));
+        fabric.sleep(timeout).await;
+        let check_lease = || Box::pin(session.directory.check_live(LeaseId(1)));
+        let (mut dropped, mut waiting) = (check_lease(), check_lease());
+        assert!((&mut dropped).now_or_never().is_none());
+        assert!((&mut waiting).now_or_never().is_none());
+        drop(dropped);
+        let waiting_result = fabric.run_with_timeout(timeout, waiting).await;
+        [waiting_result, fabric.run_with_timeout(timeout, check_lease()).await]
+    };
+    let results =
+        cluster.run_task(async move |it| RawPeer::run_program(it, addresses, check_leases).await);
+    assert_eq!(results, [Some(false); 2]);
 }
