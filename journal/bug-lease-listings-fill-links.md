@@ -42,6 +42,6 @@ The run on 200 machines listed the changes of tables of any size. That altered a
 | `an_addition_does_not_admit_a_very_slow_server_twice` | The server stayed a member after its first admission, and `add` succeeded. |
 | `those_windows_grow_if_they_take_the_queues_for_base_delays` | The seeded bug stayed below the limit. |
 
-Short tables are listed whole again, which costs them nothing. That restores the earlier schedules and **fixes none of these five.** The first is the known issue L18, with an expected failure over other seeds. The next two are cases of L10.
+Short tables are listed whole again, which costs them nothing. That restores the earlier schedules and **fixes none of these five.** The first is the known issue L18, with an expected failure over other seeds. In four traced seeds, that write left the watermark after 1.53 s and was declined 0.25 s later, probably while it waited for an echo. Its repetition began the wait again. The next two are cases of L10.
 
 **Tests.** `a_brief_lease_costs_each_worker_less_than_one_table_of_leases`, `the_changes_since_any_listing_give_the_whole_lease_table` and `the_windows_of_the_largest_fleet_keep_no_queue_that_ends_leases`.

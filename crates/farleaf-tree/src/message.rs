@@ -48,7 +48,10 @@ const LONG_STEP: u8 = 7;
 /// A sender repeats its status whenever that changes.
 pub(crate) const EXCESS_LATENCY_UNIT: Duration = Duration::from_millis(32);
 
-/// What a holder needs to know about a sender to choose it as a successor.
+/// A status omits the timeout of its sender if that is this one.
+const IMPLIED_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a holder needs to know about a sender to serve it, and to choose it as a successor.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct WorkerStatus {
     /// The delegated operations per second on its hot ranges.
@@ -65,12 +68,15 @@ pub(crate) struct WorkerStatus {
     pub(crate) round_trip: Duration,
     /// The share of its recent time for which it has worked.
     pub(crate) work_percent: u8,
+    /// The timeout of its requests. Below format level 5 it is not sent.
+    pub(crate) timeout: Duration,
 }
 
 impl WorkerStatus {
-    /// Returns the status without the figures of an overload, which need format level 5.
+    /// Returns the status without the figures of an overload and the timeout, which need format level 5.
     pub(crate) fn reduce_to_level_4(self) -> Self {
-        Self { excess_latency: Duration::ZERO, round_trip: Duration::ZERO, work_percent: 0, ..self }
+        let (excess_latency, round_trip, work_percent) = Default::default();
+        Self { excess_latency, round_trip, work_percent, timeout: IMPLIED_TIMEOUT, ..self }
     }
 }
 
@@ -162,10 +168,19 @@ impl<'a> RequestMessage<'a> {
                     round_trip_us,
                     status.work_percent.into(),
                 ];
-                let flags = u8::from(status.has_proxy) << 3 | u8::from(status.has_backlog) << 4;
+                let has_timeout = status.timeout != IMPLIED_TIMEOUT;
+                let flags = u8::from(status.has_proxy) << 3
+                    | u8::from(status.has_backlog) << 4
+                    | u8::from(has_timeout) << 6;
                 match numbers[2..] {
                     [0, 0, 0] => push_numbers(stream, STATUS | flags, &numbers[..2]),
                     _ => push_numbers(stream, STATUS | flags | 1 << 5, &numbers),
+                }
+                if has_timeout {
+                    push_varint(
+                        stream,
+                        status.timeout.as_millis().clamp(1, u32::MAX.into()) as usize,
+                    );
                 }
             }
         }
@@ -190,6 +205,10 @@ impl<'a> RequestMessage<'a> {
                 excess_latency: Duration::from_millis(take_figure(stream)?),
                 round_trip: Duration::from_micros(take_figure(stream)?),
                 work_percent: take_figure(stream)? as u8,
+                timeout: match has_bit(6) {
+                    true => Duration::from_millis(take_number(stream)?),
+                    false => IMPLIED_TIMEOUT,
+                },
                 has_proxy: has_bit(3),
                 has_backlog: has_bit(4),
             }),

@@ -29,6 +29,8 @@ pub(crate) struct Sender {
     pub(crate) slow_delay: Cell<Option<Duration>>,
     /// It has reported a backlog, and is not slow.
     pub(crate) has_backlog: Cell<bool>,
+    /// The timeout of its requests in nanoseconds. Below format level 5 it is assumed to be that of this worker.
+    pub(crate) timeout_ns: Cell<u64>,
     /// Its requests were pending after this tick, except for the withdrawn ones.
     pub(crate) echo: Cell<u64>,
     /// It has withdrawn the requests before this sequence number.

@@ -7,7 +7,9 @@ use farleaf_sim::requests::{ALL_KEYS, create_delete, create_get, create_put};
 use farleaf_sim::{
     Cluster, ClusterOptions, Crash, Cut, Direction, HostId, KeyOrder, Load, RequiredEvent,
 };
-use farleaf_tree::{Cause, Completion, Condition, Error, Request, Response, Write};
+use farleaf_tree::{
+    Cause, Completion, Condition, Error, MAX_VALUE_BYTES, Request, Response, Write,
+};
 
 use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
@@ -351,4 +353,25 @@ fn a_holder_is_fenced_before_its_unread_writes_run_elsewhere() {
             "seed {seed}: {result:?}"
         );
     }
+}
+
+/// The transfer of the value takes longer than the timeout of the holder, and a small part of that of the sender.
+#[test]
+fn a_holder_with_a_short_timeout_commits_the_slow_write_of_a_sender_with_a_long_one() {
+    let mut options = create_options(None, 4);
+    options.network.round_trip = Duration::from_millis(10);
+    let mut cluster = Cluster::new(1, options);
+    let sender = cluster.connect_worker();
+    cluster.engine_options.timeout = Duration::from_millis(150);
+    let holder = cluster.connect_worker();
+    cluster.run_for(Duration::from_millis(300));
+    cluster.network.set_host_rate(holder, Some(1_200_000));
+    for _ in 0..3 {
+        execute_all(&mut cluster, holder, [b"a", b"b"].map(|key| create_put(key, b"small")));
+    }
+    let result = cluster.execute(sender, create_put(b"a", &[1; MAX_VALUE_BYTES]));
+    assert_eq!(result.err(), None);
+    assert_eq!(cluster.find_busiest_holder(), holder);
+    assert_eq!(cluster.network.get_event_count("stale_operation_declined"), 0);
+    cluster.finish();
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_fabric::{FormatLevel, LeaseId, Timestamp};
 use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
@@ -159,6 +159,9 @@ impl Responder {
                     *status = new;
                     sender.has_backlog.set(status.has_backlog && !self.is_slow(status));
                     sender.slow_delay.set(self.is_slow(status).then_some(status.peak_delay));
+                    if self.session.get_format_level() >= FormatLevel::LEVEL_5 {
+                        sender.timeout_ns.set((Timestamp(0) + status.timeout).0);
+                    }
                 }
             }
         }
@@ -175,6 +178,7 @@ impl Responder {
             received_at: Cell::default(),
             slow_delay: Cell::default(),
             has_backlog: Cell::default(),
+            timeout_ns: Cell::new((Timestamp(0) + self.worker.options.timeout).0),
             echo,
             first_sequence,
             last_answered,
@@ -324,7 +328,7 @@ impl Responder {
     }
 
     /// Returns whether `operation` is remote and must no longer be applied: its sender has ended or
-    /// withdrawn it, or it has been here for half of the timeout. A sender that gets it back in time
+    /// withdrawn it, or it has been here for half of the timeout of its sender. A sender that gets it back in time
     /// can report that it was not applied.
     #[inline]
     pub(crate) fn is_stale(&self, operation: &Operation) -> bool {
@@ -334,28 +338,30 @@ impl Responder {
     /// Returns [`Responder::is_stale`] as of now, for many operations.
     #[inline]
     pub(crate) fn create_staleness_check(&self) -> impl Fn(&Operation) -> bool + use<> {
-        self.create_age_check(self.worker.options.timeout / 2)
+        self.create_age_check(2)
     }
 
     /// Returns whether a commit that has waited since it applied `operations` must be cancelled. That is
     /// later than [`Responder::is_stale`], so the commit of the remaining operations has time to finish.
     pub(crate) fn has_expired_operation(&self, operations: &[Operation]) -> bool {
-        let is_too_old = self.create_age_check(self.worker.options.timeout / 4 * 3);
+        let is_too_old = self.create_age_check(3);
         operations.iter().any(|operation| match *operation.get_origin() {
             Origin::Request(id) => !self.worker.pending.is_pending(id),
             _ => is_too_old(operation),
         })
     }
 
-    /// Returns the check whether an operation is remote, and is abandoned or older than `max_age`.
+    /// Returns the check whether an operation is remote, and is abandoned or older than `quarter_count` quarters of
+    /// the timeout of its sender.
     #[inline]
-    fn create_age_check(&self, max_age: Duration) -> impl Fn(&Operation) -> bool + use<> {
-        let (now, max_age_ns) = (self.fabric.get_time(), (Timestamp(0) + max_age).0);
+    fn create_age_check(&self, quarter_count: u64) -> impl Fn(&Operation) -> bool + use<> {
+        let now = self.fabric.get_time();
         move |operation| {
             operation.get_remote().is_some_and(|remote| {
                 remote.sender.has_ended.get()
                     || operation.get_sequence(remote) < remote.sender.first_sequence.get()
-                    || now.0 - remote.received_at.0 > max_age_ns
+                    || now.0 - remote.received_at.0
+                        > remote.sender.timeout_ns.get() / 4 * quarter_count
             })
         }
     }

@@ -90,8 +90,8 @@ impl Delegator {
     #[inline]
     fn get_status(&self, peer: &Peer) -> WorkerStatus {
         let has_backlog = peer.has_withheld_writes || self.admission.has_backlog();
-        let status =
-            WorkerStatus { has_backlog, excess_latency: peer.excess_latency, ..self.status.get() };
+        let (excess_latency, timeout) = (peer.excess_latency, self.worker.options.timeout);
+        let status = WorkerStatus { has_backlog, excess_latency, timeout, ..self.status.get() };
         match self.session.get_format_level() >= FormatLevel::LEVEL_5 {
             true => status,
             false => status.reduce_to_level_4(),
