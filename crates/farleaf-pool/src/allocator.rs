@@ -29,6 +29,9 @@ use crate::table_update::apply_states;
 /// Nodes of each group that [`Priority::Growth`] may not take. What a group lacks of them is its *deficit*. A change that
 /// uses the reserve frees its old nodes in other groups, so growth must also leave as many free as the deficits.
 const RESERVED_NODES: u32 = 4;
+/// The reserve of a whole pool holds the largest value, which the removal of its envelope writes, and the splits of that
+/// commit. A pool with too few groups for that reserves the difference for [`Priority::EnvelopeRemoval`] alone.
+const MIN_POOL_RESERVE: u32 = 24;
 /// A search that has met a deficit assumes the largest one for up to this many of the tables that it has not read.
 const MAX_ASSUMED_DEFICITS: usize = 256;
 /// Consecutive leaves come from one claim, hence one server, so claims stay small.
@@ -56,17 +59,8 @@ pub enum Priority {
     Restore,
     /// For deletes, merges and inner nodes, which must work in a full pool.
     Structure,
-}
-
-impl Priority {
-    /// Returns how many nodes of each group an allocation leaves free.
-    fn get_reserved_count(self) -> u32 {
-        match self {
-            Self::Growth => RESERVED_NODES,
-            Self::Restore => RESERVED_NODES / 2,
-            Self::Structure => 0,
-        }
-    }
+    /// For the large value that replaces an envelope, which then frees at least as many nodes.
+    EnvelopeRemoval,
 }
 
 /// A claimed and locked node that nothing points to. Its user ends the claim with
@@ -167,7 +161,7 @@ impl Allocator {
             while nodes.len() < count
                 && priority != Priority::Growth
                 && let Some(claimed) =
-                    self.claim_nodes(count - nodes.len(), priority.get_reserved_count()).await
+                    self.claim_nodes(count - nodes.len(), self.get_reserved_count(priority)).await
             {
                 nodes.extend(claimed);
             }
@@ -180,6 +174,20 @@ impl Allocator {
                 self.return_unused(nodes);
                 return Err(NoWritableNode);
             }
+        }
+    }
+
+    /// Returns how many nodes of each group an allocation with `priority` leaves free.
+    fn get_reserved_count(&self, priority: Priority) -> u32 {
+        let configuration = &self.session.lease.configuration;
+        let end_node = configuration.geometry.get_first_node(configuration.count_unsealed_shards());
+        let group_share = MIN_POOL_RESERVE.div_ceil(end_node.0 / GROUP_NODES);
+        let removal_count = group_share.saturating_sub(RESERVED_NODES);
+        match priority {
+            Priority::Growth => removal_count + RESERVED_NODES,
+            Priority::Restore => removal_count + RESERVED_NODES / 2,
+            Priority::Structure => removal_count,
+            Priority::EnvelopeRemoval => 0,
         }
     }
 
@@ -313,9 +321,10 @@ impl Allocator {
         if self.scarcity.failed_at.get().is_some() {
             count = count.min(MAX_CLAIM_NODES);
         }
+        let reserve = self.get_reserved_count(Priority::Growth);
         let claim = async |start: usize| {
             let commit_count = self.scarcity.commit_count.get();
-            match self.claim_nodes((count - start).min(MAX_CLAIM_NODES), RESERVED_NODES).await {
+            match self.claim_nodes((count - start).min(MAX_CLAIM_NODES), reserve).await {
                 Some(nodes) => self.stock.borrow_mut().extend(nodes),
                 // The search may have missed nodes that were freed meanwhile.
                 None if self.scarcity.commit_count.get() != commit_count => {}
@@ -468,7 +477,7 @@ impl Allocator {
         let geometry = self.session.lease.configuration.geometry;
         let end_node = geometry.get_first_node(shard_count);
         let table_count = (end_node.0 / GROUP_NODES) as usize;
-        let is_sample = reserve == RESERVED_NODES
+        let is_sample = reserve >= RESERVED_NODES
             && !self.session.fabric.has_bug(SeededBug("search-all-tables"));
         let max_read_count = match is_sample {
             true => get_sample_size(self.session.directory.get_live_count()),

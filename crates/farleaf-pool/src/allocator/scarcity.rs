@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 
-use super::{Allocator, RESERVED_NODES, TIDY_INTERVAL};
+use super::{Allocator, Priority, TIDY_INTERVAL};
 
 /// After it has found no free node, a worker claims none ahead for this long.
 const SCARCE_DURATION: Duration = Duration::from_secs(1);
@@ -79,10 +79,11 @@ impl Allocator {
 
     /// Looks for free nodes on behalf of the other workers, if this one has claims.
     pub(super) async fn check_scarcity(self: &Rc<Self>) {
+        let reserve = self.get_reserved_count(Priority::Growth);
         if !self.claims.borrow().is_empty()
             && !self.is_scarce()
             && self.session.directory.get_live_count() > 1
-            && self.search_tables(1, RESERVED_NODES, true, MIN_FREE_NODES).await.is_none()
+            && self.search_tables(1, reserve, true, MIN_FREE_NODES).await.is_none()
         {
             self.start_scarcity();
         }

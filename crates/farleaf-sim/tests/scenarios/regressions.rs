@@ -130,7 +130,7 @@ fn a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf() {
         (unposted_count >= 20).then_some((cluster, key_count, unposted_count))
     };
     let (mut cluster, key_count, unposted_count) =
-        (1400..1700).step_by(5).find_map(find_chain).expect("some batch_size leaves a chain");
+        (1150..1700).step_by(5).find_map(find_chain).expect("some batch_size leaves a chain");
     let worker = cluster.get_workers()[0];
     for index in (0..key_count).step_by(20) {
         let tag = cluster.submit(worker, Request::Get(create_key(index)));

@@ -85,7 +85,7 @@ impl BatchCommitter {
         let write_value = async |(operation, value): (&Operation, &Option<Cow<'_, [u8]>>)| {
             let (value, write) = value.as_deref().zip(operation.get_write())?;
             let priority =
-                if write.removes_envelope() { Priority::Structure } else { Priority::Growth };
+                if write.removes_envelope() { Priority::EnvelopeRemoval } else { Priority::Growth };
             let mut reference =
                 self.structure.overflow.write_value(write.key, value, priority).await;
             reference

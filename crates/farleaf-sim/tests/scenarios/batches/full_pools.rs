@@ -98,3 +98,28 @@ fn growth_does_not_take_the_nodes_that_repay_the_reserve() {
         cluster.finish();
     }
 }
+
+/// With two or three allocation groups, four reserved nodes in each would not hold the value. Every deleter sends its
+/// own removal of the intent, and each of those needs 17 nodes.
+#[test]
+fn a_small_pool_that_fills_up_before_a_batch_is_settled_can_delete_its_largest_value() {
+    for (seed, deleter_count) in (0..8).zip([1, 4].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, create_options(None, 3));
+        let [owner, filler] = [(); 2].map(|()| cluster.connect_worker());
+        // The fourth step is the removal of the intent.
+        let mut delays = [0, 0, 0, 60].into_iter().map(Duration::from_secs);
+        let draw_delay = move || delays.next().unwrap_or_default();
+        cluster.network.get_fabric(owner).set_step_delays(draw_delay);
+        let mut batch = WriteBatch::new();
+        batch.put("y", "small").put("z", vec![1; MAX_VALUE_BYTES]);
+        run_batch(&mut cluster, owner, &batch).unwrap();
+        cluster.fill_pool(filler);
+        let deleters = cluster.connect_workers(deleter_count);
+        let tags =
+            Vec::from_iter(deleters.iter().map(|&it| cluster.submit(it, create_delete(b"z"))));
+        for tag in tags {
+            assert_eq!(cluster.wait_for_completion(tag).result.err(), None, "seed {seed}");
+        }
+        cluster.finish();
+    }
+}
