@@ -311,11 +311,15 @@ impl PendingTable {
         Some(pending.submitted_at)
     }
 
-    /// Returns whether a write of one key has been pending for more than `age`. It visits every request.
+    /// Returns whether a write of one key or a batch with a write has been pending for more than `age`. It visits every request.
     pub(crate) fn has_write_older_than(&self, age: Duration) -> bool {
         let (state, now) = (self.state.borrow(), self.fabric.get_time());
         let mut requests = state.requests.iter().map(|(_, pending)| pending);
-        requests.any(|it| matches!(it.request, Request::Write(_)) && now - it.submitted_at > age)
+        requests.any(|PendingRequest { request, submitted_at, .. }| {
+            matches!(request, Request::Write(_) | Request::Batch(_))
+                && !request.is_read()
+                && now - *submitted_at > age
+        })
     }
 
     /// Returns the number of requests that were ever added. It wraps around.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
+use farleaf_memory::PlannedStop;
 use farleaf_sim::{
     AtomicShape, Cluster, ClusterOptions, DiskOptions, KeyOrder, Load, OutcomeCounts, ServerId,
 };
-use farleaf_tree::Error;
+use farleaf_tree::{Error, Request, WriteBatch};
 
 /// Restarts each server after 3 s, and writes to every shard while it is down. The next one stops after `interval`, or
 /// else once the last one is ready. Returns the errors.
@@ -101,6 +102,60 @@ fn a_rolling_restart_under_load_fails_no_request() {
         assert_eq!((counts.unknown, counts.not_applied), (0, 0), "seed {seed}");
     }
     assert!(restart_under_load(1, Some(SeededBug("accept-stop-without-drain"))).unknown > 0);
+}
+
+/// Restarts every memory server under batches that take three times `step_delay`, with a timeout of 1.5 s. Returns
+/// their errors.
+fn restart_under_slow_batches(step_delay: Duration) -> Vec<Error> {
+    let mut options = ClusterOptions { server_count: 4, ..ClusterOptions::default() };
+    // Without a cache, no attempt is direct.
+    (options.engine.timeout, options.engine.cache_bytes) = (Duration::from_millis(1500), 0);
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    cluster.network.get_fabric(worker).set_step_delays(move || step_delay);
+    let mut batch_count = 0_u16;
+    let mut run_batches_until =
+        |cluster: &mut Cluster, is_done: &mut dyn FnMut(&Cluster) -> bool| {
+            while !is_done(cluster) {
+                let ([high, low], mut batch) = (batch_count.to_be_bytes(), WriteBatch::new());
+                batch.put([high, low, 0], "value").put([high, low, 1], "value");
+                cluster.submit(worker, Request::Batch(batch));
+                cluster.run_for(Duration::from_millis(20));
+                batch_count += 1;
+            }
+        };
+    for server in cluster.get_servers() {
+        let memory = cluster.network.get_memory(server).cloned().unwrap();
+        let mut stop = PlannedStop::new(cluster.network.get_time());
+        run_batches_until(&mut cluster, &mut |it| {
+            stop.poll_completion(&memory, it.network.get_time())
+        });
+        let image = cluster.network.stop_server(server);
+        let return_time = cluster.network.get_time() + Duration::from_secs(1);
+        run_batches_until(&mut cluster, &mut |it| it.network.get_time() >= return_time);
+        cluster.network.resume_server(server, image.as_ref());
+        run_batches_until(&mut cluster, &mut |it| {
+            it.network.get_memory(server).unwrap().is_ready()
+        });
+        cluster.wait_until(|it| it.get_pending_count(None) == 0);
+    }
+    let errors = Vec::from_iter(cluster.take_completions().filter_map(|it| it.result.err()));
+    cluster.finish();
+    errors
+}
+
+/// Each change of the epoch ends the attempts of the batches, and a restart takes four changes. An attempt here takes
+/// longer than the least time between two of them.
+#[test]
+fn a_rolling_restart_fails_no_batch_that_takes_a_third_of_its_timeout() {
+    assert_eq!(restart_under_slow_batches(Duration::from_millis(160)), []);
+}
+
+#[test]
+#[should_panic = "known issue: a planned change ends the attempts of batches"]
+fn a_rolling_restart_fails_no_batch_that_takes_half_of_its_timeout() {
+    let errors = restart_under_slow_batches(Duration::from_millis(250));
+    assert_eq!(errors.len(), 0, "known issue: a planned change ends the attempts of batches");
 }
 
 /// Restarts 12 servers in turn, each once the previous one is ready, and empty unless `keeps_data`. Returns the
