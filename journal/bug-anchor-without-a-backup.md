@@ -12,6 +12,8 @@ Only the anchor decides a batch, and its record is removed last.
 | 2 | The leaf of the anchor is unresolved. | Nobody can read the decision, so lookups fail too. | Open |
 | 3 | The record is writable, and one of its intents is not. | Without the record, that intent would count as aborted. | Open |
 
+On de21f7a8, which has the fix of case 1, one run of the same test left 40 of 558 keys refusing writes, and 31 refusing lookups.
+
 ## The fix of case 1
 
 An abort without a write was first rejected as unsafe. A commit reaches the backup first, so the lost server may have a record that the survivor lacks, and after a second loss `recover` takes the leaf from that copy. That argument overlooked the lock word. Such a commit leaves a lock or a [mark](unresolved-commits.md) on the survivor until the shard has a backup again, and every recovery from a former member already relies on that.

@@ -34,12 +34,20 @@ The batches of different workers [take turns in no fair order](direct-batches.md
 ## Results
 
 Seeds 0 to 1,999 pass. Seeds 100,000 to 104,999 ran on a286ef8a with these checks, while the bound of 5 s still applied to batches. 25 exceeded that bound, all with batches and a round trip of 1 ms or more, and they pass with the final rule.
-Three others failed. All have batches, and none is explained or fixed. Later commits have changed their schedules, and they then passed, which is no evidence of a fix.
+Three others failed. Later commits changed their schedules, so we traced them on a286ef8a with the checks of aa3fcbc6 applied. They had three different causes, and each now has a fix and a test of its own.
 
-| Seed | Failure | Repeats on 778e8de8 |
+| Seed | Failure | Cause |
 | --- | --- | --- |
-| 104102 | A range delete got `PoolFull` in a full pool with 40% large values, just after a restart of all servers. It may have met the envelope of a batch whose removal was refused. | Yes |
-| 100793 | In a full pool, a batch that ran alone timed out after 5 s. | No |
-| 104293 | One of 12 closing workers had not exited after 60 s. It posted only its idle polls. | No |
+| 104102 | A range delete got `PoolFull`. | [The reserve did not hold the largest value](bug-reserve-smaller-than-largest-value.md) |
+| 100793 | In a full pool, a batch that ran alone timed out after 5 s. | [A holder used its own timeout](bug-holder-uses-its-own-timeout.md) |
+| 104293 | One of 12 closing workers had not exited after 60 s. | [A dropped listing blocked all later ones](bug-dropped-listing-blocks-directory.md) |
 
 The seeds catch `no-log-backpressure` by an eviction under plain writes, in 3 of the first 160. None of those catches it by the copy to a new server, which `slow_disks.rs` covers.
+
+## Why seeds with batches exceed 5 s
+
+We applied the bound again to the 211 of the first 2,000 seeds that have batches, the default timeout and a round trip of 2 ms or more. Four failed: 438, 1225, 1275 and 1946.
+
+We had blamed the order of the batches, but the main cause is their rate. Three of those seeds submit dozens of batches on a few keys almost at once. The attempts of different workers run one after another, and each keeps its keys for about five writes. In seed 1946, batches from the first 100 ms completed steadily, in the end one per 100 to 200 ms, until the last nine timed out at 5 s. So no order would have served all. Only in seed 438 did one batch time out alone, after later ones had passed it.
+
+The exemption therefore stays. Removing it needs [one attempt for the batches of several workers](direct-batches.md#batches-that-share-keys), which is a new kind of delegation. The expected failure is `one_batch_of_each_of_many_workers_on_the_same_keys_commits_within_the_timeout`: with a round trip of 10 ms, 37 of 48 batches of 12 keys time out.

@@ -247,3 +247,20 @@ fn consecutive_batches_starve_no_single_write_of_another_worker() {
         cluster.finish();
     }
 }
+
+/// The attempts of different workers run one after another, so even a fair order would not finish them in time.
+#[test]
+#[should_panic = "known issue: the batches of many workers share no attempt"]
+fn one_batch_of_each_of_many_workers_on_the_same_keys_commits_within_the_timeout() {
+    let mut options = create_options(None, 4);
+    (options.network.round_trip, options.network.memory.scratch_slot_count) =
+        (Duration::from_millis(10), 128);
+    let mut cluster = Cluster::new(1, options);
+    let (workers, mut batch) = (cluster.connect_workers(48), WriteBatch::new());
+    (0..12).for_each(|index| _ = batch.increment([index], 1));
+    let tags =
+        Vec::from_iter(workers.iter().map(|&it| cluster.submit(it, Request::Batch(batch.clone()))));
+    let has_failed = |&tag: &u64| cluster.wait_for_completion(tag).result.is_err();
+    let failure_count = tags.into_iter().filter(has_failed).count();
+    assert_eq!(failure_count, 0, "known issue: the batches of many workers share no attempt");
+}
