@@ -112,7 +112,7 @@ fn a_small_pool_that_fills_up_before_a_batch_is_settled_can_delete_its_largest_v
         cluster.network.get_fabric(owner).set_step_delays(draw_delay);
         let mut batch = WriteBatch::new();
         batch.put("y", "small").put("z", vec![1; MAX_VALUE_BYTES]);
-        run_batch(&mut cluster, owner, &batch).unwrap();
+        assert!(run_batch(&mut cluster, owner, &batch).unwrap().applied);
         cluster.fill_pool(filler);
         let deleters = cluster.connect_workers(deleter_count);
         let tags =
