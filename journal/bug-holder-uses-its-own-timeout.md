@@ -23,3 +23,5 @@ The two bytes changed the schedule of `such_a_key_is_committed_within_half_of_it
 ## Test
 
 `a_holder_with_a_short_timeout_commits_the_slow_write_of_a_sender_with_a_long_one`
+
+With the schedules of this change and of the [larger reserve](bug-reserve-smaller-than-largest-value.md), none of the first 3,000 seeds caught the seeded bug `publish-out-of-order`. `a_commit_is_published_after_a_predecessor_that_waits_for_the_consumed_offset` now catches it by a script.
