@@ -51,3 +51,14 @@ We applied the bound again to the 211 of the first 2,000 seeds that have batches
 We had blamed the order of the batches, but the main cause is their rate. Three of those seeds submit dozens of batches on a few keys almost at once. The attempts of different workers run one after another, and each keeps its keys for about five writes. In seed 1946, batches from the first 100 ms completed steadily, in the end one per 100 to 200 ms, until the last nine timed out at 5 s. So no order would have served all. Only in seed 438 did one batch time out alone, after later ones had passed it.
 
 The exemption therefore stays. Removing it needs [one attempt for the batches of several workers](direct-batches.md#batches-that-share-keys), which is a new kind of delegation. The expected failure is `one_batch_of_each_of_many_workers_on_the_same_keys_commits_within_the_timeout`: with a round trip of 10 ms, 37 of 48 batches of 12 keys time out.
+
+## Seeds with batches after those fixes
+
+Seeds 0 to 1,999 pass on c9507c3b. We then ran only seeds with batches: the 2,168 from 400,000 to 404,999, and the 1,623 from 300,000 to 329,999 that also have a full pool. Two failed, and neither is fixed. No seed violated a safety check.
+
+| Seed | Failure | What the trace shows |
+| --- | --- | --- |
+| 401627 | A batch that ran alone timed out after 5 s. | The answers of one holder took 3.7 s. One of them had a previous value of 37 KB. With 65 workers and scratch slots of 256 KiB the rings of a mailbox are short, and the round trip with its jitter is about 20 ms. |
+| 403326 | The pool had not recovered 40 s after a restart of all servers. | The links carry 5 MB/s. The last request timed out 13 s after the restart, and after 28 s the workers reported one member as slow. That verdict lasts 20 s, and `status` still showed it in the idle pool. We did not find what had loaded that member for so long. |
+
+The expected failure for the first is `a_delegated_swap_of_the_largest_value_takes_under_200_round_trips_beside_many_leases`. That write takes 490 round trips with 65 workers, 88 with two, and 98 with 65 workers and slots of 2 MiB. The second has no test, since any change of the schedule would move it to another seed.

@@ -375,3 +375,28 @@ fn a_holder_with_a_short_timeout_commits_the_slow_write_of_a_sender_with_a_long_
     assert_eq!(cluster.network.get_event_count("stale_operation_declined"), 0);
     cluster.finish();
 }
+
+/// With many leases, each ring of a small scratch slot is short, and a stream advances by one ring in a few round trips.
+#[test]
+#[should_panic = "known issue: a large value takes many round trips through a short ring"]
+fn a_delegated_swap_of_the_largest_value_takes_under_200_round_trips_beside_many_leases() {
+    let mut options = create_options(None, 4);
+    options.network.round_trip = Duration::from_millis(20);
+    options.network.memory.scratch_slot_count = 160;
+    options.network.memory.scratch_slot_bytes = 256 << 10;
+    let mut cluster = Cluster::new(1, options);
+    let workers = cluster.connect_workers(65);
+    let (holder, sender) = (workers[0], workers[1]);
+    cluster.execute(holder, create_put(b"a", &[1; MAX_VALUE_BYTES])).unwrap();
+    let swap = Write::for_swap(b"a", Some(&[1; MAX_VALUE_BYTES]), Some(&[2; MAX_VALUE_BYTES]));
+    let mut tag = None;
+    while tag.is_none_or(|tag| cluster.is_pending(tag)) {
+        execute_all(&mut cluster, holder, [b"b", b"c"].map(|key| create_put(key, b"small")));
+        tag.get_or_insert_with(|| cluster.submit(sender, Request::Write(swap.clone())));
+    }
+    let Completion { result, round_trips, .. } = cluster.wait_for_completion(tag.unwrap());
+    assert!(
+        result.is_ok() && round_trips < 200,
+        "known issue: a large value takes many round trips through a short ring, round_trips={round_trips}"
+    );
+}
