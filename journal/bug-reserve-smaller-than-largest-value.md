@@ -1,6 +1,6 @@
 # The reserve of a small pool did not hold the largest value
 
-**Found by** simulator seed 104102 on a286ef8a, in which a range delete got `PoolFull`.
+**Found by** simulator seed 104102 on a286ef8a, in which a range delete got `PoolFull`. Seed 208229 on de21f7a8 refused a delete in such a pool too. It passes with the larger reserve, but we did not trace it.
 
 ## Cause
 
