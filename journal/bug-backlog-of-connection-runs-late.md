@@ -28,7 +28,7 @@
 
 Imports of 500,000 `SET`s, of 50,000 `MSET`s, and of 8,000 `MSET`s that share a key, from a Python generator through `redis-cli --pipe`, had no error in three runs each.
 
-**Cost.** An import whose source is only slightly faster than the pool looks like separate callers. It now gets errors, and can be closed, once it is a timeout behind.
+**Cost.** An import whose source is faster than the pool and below about 300 KB per second looks like separate callers. It now gets errors, and can be closed, once it is a timeout behind. In an independent, model-run test, 26 to 35% of the commands of such imports failed, and none on `55b4b4f5`. They were batches on one key at 1 ms of latency, or `MSET`s at 10 ms. We kept the rule, although it rests on a threshold: the import gets errors for commands that were not applied, while the old bug silently replaced acknowledged writes.
 
 **What stays open.** A backlog that grows by more than about 300 KB per second from its start looks like an import, and its writes still run late. A higher threshold would fail more imports. Commands on one key also wait for each other within the window, each with a timeout of its own. The guide says to limit the pending commands of a shared connection.
 

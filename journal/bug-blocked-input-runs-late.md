@@ -6,7 +6,7 @@
 
 **Cause.** Only the input in the server's kernel expired, which is about 95 KB. The rest waited in the client, because that buffer was full, and then counted as new.
 
-**Fix.** If input has waited for the timeout, and the kernel's buffer may be full or has just been, all further input of that connection fails. The connection closes when the server has answered all that has arrived, or after one more timeout. It does not close inside a transaction. If the buffer had room, the server has delayed no other input, and the connection continues as before.
+**Fix.** If input has waited for the timeout, and the kernel's buffer may be full or has just been, all further input of that connection fails. The connection closes when the server has answered all that has arrived, and the input has paused or one more timeout has passed. It does not close inside a transaction. If the buffer had room, the server has delayed no other input, and the connection continues as before.
 
 | Option | Why not |
 | --- | --- |
@@ -27,5 +27,9 @@
 **A later correction.** The close could precede the reply to a large request that was being dropped as it arrived, since the input is empty between its parts. It now waits for the end of that request. The two tests of slow senders in `memory.rs` showed it. They also repeated their `ECHO` of 2 MiB on the same connection after its `TRYAGAIN`, which the new rule closes, and together failed 33 of 96 runs on a busy host. They still require that reply, and now repeat the command on a new connection.
 
 An independent review noted that those two tests no longer require that the connection stays open. With that form restored, one of them failed at once. The assertion contradicts this fix: a client's next command looks the same whether it answers the failure or has waited behind the large request. Two ways to keep the connection were considered and not built. To delay the failure until the input has paused trusts the scheduler of the client. To close only at the next write is safe, but gives pooled clients a further failed write where they now reconnect unnoticed. The earlier assertion is therefore the expected failure `a_connection_outlasts_the_timeout_of_its_only_request`. `a_dropped_request_gets_its_reply_although_its_input_pauses` fails without the correction.
+
+**The close caused resends.** An independent, model-run test of these fixes paused the pool for 2 s during one pipeline of redis-py with its default settings. About 1,100 of its 10,000 `INCR`s ran twice in 3 of 3 runs, and in none on `55b4b4f5`. The server closed at the first moment without input, while the client was still sending, and the client repeated the whole pipeline. The close now waits until the input has paused for a quarter of the timeout, or until one timeout has passed and no input waits (`a_pipeline_whose_rest_is_refused_gets_all_of_its_replies`). A shared connection with steady traffic therefore fails its commands for that whole timeout. A pipeline that takes longer to send is still interrupted, which is the known issue D1.
+
+**Pages behind counts.** The same test showed that a pipeline of counts and `RANGE`s failed if its 129th command was a `RANGE`. The exemption now covers every read of a range (`a_page_may_wait_for_such_counts`). A write that waits behind such a read and a long count can therefore still run late.
 
 **Tests.** `commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run`, the same with `during_a_stall_of_the_pool`, and `test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later` for four stock clients, and for ioredis also without `socketTimeout`.

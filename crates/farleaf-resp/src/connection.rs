@@ -64,7 +64,7 @@ pub(crate) struct Connection {
     is_streaming: bool,
     /// Whether a turn has used all input, and none is known to have arrived since.
     is_drained: bool,
-    /// Set once all further input fails, since its age is unknown: when the connection closes at the latest.
+    /// Set once all further input fails, since its age is unknown: from when the connection closes without a pause in it.
     refusal_deadline: Option<Instant>,
     closing: Closing,
 }
@@ -227,6 +227,11 @@ impl Connection {
                 || now - self.liveness.get_connected_at() >= timeout)
     }
 
+    /// Returns whether all further input fails, and the close is still to come.
+    pub(crate) fn is_refusing_input(&self) -> bool {
+        self.refusal_deadline.is_some() && !self.pipeline.is_closed()
+    }
+
     pub(crate) fn count_input_bytes(&self) -> usize {
         self.socket.get_received_length() + self.socket.count_queued_bytes()
     }
@@ -240,7 +245,7 @@ impl Connection {
     }
 
     /// Fails the commands that have arrived and not started, for `cause`. If more of their age may wait in the client, all
-    /// later ones fail too, and the connection closes within `timeout`. Its events before `observed_at` have been handled.
+    /// later ones fail too, and the connection closes. Its events before `observed_at` have been handled.
     pub(crate) fn expire_input(
         &mut self,
         cause: Cause,

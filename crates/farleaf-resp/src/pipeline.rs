@@ -63,8 +63,8 @@ pub(crate) struct Pipeline {
     is_closed: bool,
     /// Whether the end of the open transaction closes it.
     closes_after_transaction: bool,
-    /// Whether the next command is a count that has found no room. Earlier counts may take any time to make that.
-    pub(crate) is_count_waiting: bool,
+    /// Whether the next command reads a range and has found no room. Earlier counts may take any time to make that.
+    pub(crate) is_range_read_waiting: bool,
 }
 
 impl Pipeline {
@@ -84,7 +84,7 @@ impl Pipeline {
             lookup_expiry_cause: None,
             is_closed: false,
             closes_after_transaction: false,
-            is_count_waiting: false,
+            is_range_read_waiting: false,
         }
     }
 

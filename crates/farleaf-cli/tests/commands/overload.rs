@@ -234,6 +234,29 @@ fn commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run() 
     assert_eq!(pool.run(&["scan", "--count"]), "1\n");
 }
 
+/// A client that resends would otherwise repeat the whole pipeline, with the commands that have run.
+#[test]
+fn a_pipeline_whose_rest_is_refused_gets_all_of_its_replies() {
+    let pool = Pool::start(3);
+    let mut server = start_server(&create_launcher(), &pool, &["--timeout=3s"]);
+    let mut connection = Connection::open(&server);
+    assert_eq!(connection.run_command("PING"), "+PONG");
+
+    pause_all_threads(&mut server);
+    let command = format!("SET late {:300}x\r\n", "");
+    let mut stream = connection.0.get_ref().try_clone().unwrap();
+    stream.write_all(command.repeat(100).as_bytes()).unwrap();
+    thread::sleep(Duration::from_millis(3200));
+    server.resume();
+    // The server has no input left before each of the last parts arrives.
+    for part_length in [100, 1, 1, 1] {
+        (0..part_length).for_each(|_| assert!(connection.read_line().contains("not applied")));
+        thread::sleep(Duration::from_millis(10));
+        stream.write_all(command.as_bytes()).unwrap();
+    }
+    assert_eq!(connection.0.lines().map(Result::unwrap).count(), 1);
+}
+
 #[test]
 fn commands_that_have_waited_in_a_connected_client_during_a_stall_of_the_pool_are_not_run() {
     const WINDOW_COUNT: usize = 4096;

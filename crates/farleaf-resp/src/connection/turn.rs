@@ -1,7 +1,7 @@
 //! One turn of a connection: it sends replies, receives, starts commands, and decides what it waits for.
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use farleaf::Cause;
 use farleaf_tls::TlsCodec;
@@ -26,6 +26,8 @@ const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
 const MIN_LOCAL_BYTES: usize = 8 << 10;
 /// With the exemption, the room is this fraction of the memory bound, because others wait for the reply.
 const EXEMPT_GRANTS_PER_BOUND: usize = 32;
+/// A connection whose input is refused closes once its client has sent nothing for this fraction of the timeout.
+const REFUSAL_PAUSE_DIVISOR: u32 = 4;
 
 impl Connection {
     /// Updates the timer at the start of a turn, and fails the input that has timed out.
@@ -56,14 +58,21 @@ impl Connection {
 
     /// Closes a connection whose input is refused, once every command that has arrived has failed. A pause in the
     /// input proves nothing about the rest, which the client may have yet to move from its own buffer.
+    ///
+    /// The close waits for a pause, or for the deadline. A client whose pipeline it interrupts may resend all of that,
+    /// with the commands that ran before the refusals began.
     #[inline]
-    fn close_after_refusals(&mut self, now: Instant) -> bool {
+    fn close_after_refusals(&mut self, timeout: Duration, now: Instant) -> bool {
         let is_due = !self.pipeline.is_closed()
             && self.refusal_deadline.is_some_and(|deadline| {
-                deadline <= now
-                    || (self.is_drained
-                        && self.socket.get_input().is_empty()
-                        && !self.pipeline.is_discarding())
+                let has_paused = || {
+                    let idle_duration =
+                        self.socket.read_activity().map(|it| it.receive_idle_duration);
+                    self.socket.get_input().is_empty()
+                        && !self.pipeline.is_discarding()
+                        && idle_duration.is_ok_and(|it| it >= timeout / REFUSAL_PAUSE_DIVISOR)
+                };
+                self.is_drained && (deadline <= now || has_paused())
             });
         if is_due {
             self.pipeline.close_after_transaction();
@@ -84,7 +93,7 @@ impl Connection {
             self.request_awaited_since = turn.step.now;
         }
         let mut progress = self.transfer_commands(turn);
-        if self.close_after_refusals(turn.step.now) {
+        if self.close_after_refusals(turn.shared.options.client.get_timeout(), turn.step.now) {
             progress = progress.map(|_| Progress::Runnable);
         }
         if self.socket.get_tls().is_some_and(TlsCodec::is_near_record_limit) {

@@ -89,10 +89,11 @@ impl EventLoop {
         // A full socket raises no event, and an operation that outlasts the timeout restarts the timer when it ends.
         let is_waiting = connection.account.waiting_lane.is_some()
             || (connection.is_backlogged()
-                && !(connection.is_running() && connection.pipeline.is_count_waiting));
+                && !(connection.is_running() && connection.pipeline.is_range_read_waiting));
         // Other connections may have freed the memory that a stalled one lacks.
         if cancelled_length.is_some()
             || connection.is_stalled()
+            || connection.is_refusing_input()
             || (is_waiting && now - connection.get_timeout_start(now) >= timeout)
         {
             self.run_queue.push_now(index);

@@ -136,7 +136,7 @@ impl Pipeline {
             }
             if self.remaining_keys.is_none() {
                 self.parser.reset();
-                self.is_count_waiting = false;
+                self.is_range_read_waiting = false;
                 *input = &input[length..];
                 self.expired_length = self.expired_length.saturating_sub(length);
                 self.burst_length += length;
@@ -222,8 +222,8 @@ impl Pipeline {
             return Ok(true);
         }
         let command = self.session.admit_command(arguments)?;
-        self.is_count_waiting =
-            matches!(command, Command::Range(RangeCommand::Count | RangeCommand::Size));
+        self.is_range_read_waiting =
+            matches!(command, Command::Range(command) if !matches!(command, RangeCommand::Delete));
         let is_exec =
             command == Command::Local(LocalCommand::Exec) && self.session.is_in_transaction();
         let is_queued = self.session.queues_command(command);

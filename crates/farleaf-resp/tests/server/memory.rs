@@ -359,6 +359,17 @@ fn a_pipeline_of_counts_may_take_longer_than_the_timeout() {
     (0..130).for_each(|_| assert_eq!(client.receive_reply(), ":13000"));
 }
 
+#[test]
+fn a_page_may_wait_for_such_counts() {
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(100), TIMEOUT);
+    client.bulk_load((0..13_000_u32).map(|index| (index.to_be_bytes(), []))).unwrap();
+    let mut client = fixture.connect();
+    client.send("DBSIZE\r\n".repeat(128) + "RANGE [z +\r\n");
+    (0..128).for_each(|_| assert_eq!(client.receive_reply(), ":13000"));
+    let reply = client.receive_reply();
+    assert!(!reply.starts_with('-'), "{reply}");
+}
+
 /// The slow log has one entry for the operations that finish together.
 #[test]
 fn a_pipeline_of_short_counts_needs_few_round_trips() {
