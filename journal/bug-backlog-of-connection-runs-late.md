@@ -1,4 +1,4 @@
-# Writes behind a backlog of their own connection ran after their timeout
+# Open: writes behind a backlog of their own connection run after their timeout
 
 **Found by** an independent, model-run test of stock clients.
 
@@ -12,9 +12,9 @@
 | --- | --- |
 | Waiting input counts from the time at which the server last had none, whatever completes | Built. It fixed this bug and the [late TLS alert](bug-tls-close-notify-behind-pipeline.md). But an import of 1 million `SET`s ended after 56,312, and a long `DEL` with a pipeline behind it failed. |
 | Batches that share a key run together | Not built. It would only raise the rate at which the backlog begins. |
-| **Input counts from its arrival once a client adds to a backlog although its socket has room** | Chosen |
+| Input counts from its arrival once a client adds to a backlog although its socket has room | Built in `acfc08e1`, and undone |
 
-**Fix.** While a connection has a backlog, the server samples its input 32 times per timeout. A pipeline arrives at once or fills the socket. If input grows between two samples that both have less than 16 KiB waiting, the client sends its commands one after another. Until that backlog ends, each command counts from the sample that first saw it.
+**The attempt.** While a connection has a backlog, the server samples its input 32 times per timeout. A pipeline arrives at once or fills the socket. If input grows between two samples that both have less than 16 KiB waiting, the client sends its commands one after another. Until that backlog ends, each command counts from the sample that first saw it.
 
 | Client, latency and calls per second | Late writes in 20 s, before | After |
 | --- | --- | --- |
@@ -28,8 +28,12 @@
 
 Imports of 500,000 `SET`s, of 50,000 `MSET`s, and of 8,000 `MSET`s that share a key, from a Python generator through `redis-cli --pipe`, had no error in three runs each.
 
-**Cost.** An import whose source is faster than the pool and below about 300 KB per second looks like separate callers. It now gets errors, and can be closed, once it is a timeout behind. In an independent, model-run test, 26 to 35% of the commands of such imports failed, and none on `55b4b4f5`. They were batches on one key at 1 ms of latency, or `MSET`s at 10 ms. We kept the rule, although it rests on a threshold: the import gets errors for commands that were not applied, while the old bug silently replaced acknowledged writes.
+**Why we undid it.** An independent, model-run test found three faults in it, none of which needed a failure:
 
-**What stays open.** A backlog that grows by more than about 300 KB per second from its start looks like an import, and its writes still run late. A higher threshold would fail more imports. Commands on one key also wait for each other within the window, each with a timeout of its own. The guide says to limit the pending commands of a shared connection.
+- An import from a source of 50 to 200 KB per second looked like separate callers, and 26 to 35% of its commands failed. None did on `55b4b4f5`.
+- So did one pipeline of redis-py on a link of 2 Mbit/s. The server closed its connection, and the client resent it with its default settings. Of 8,000 counters, 1,252 were incremented twice and 6,420 not at all. That is a wrong answer in plainer use than the bug needs.
+- One `DELRANGE` of an empty range per second restarted the samples, and 627 writes ran late again.
 
-**Tests.** `writes_that_keep_arriving_behind_a_backlog_fail_at_their_timeout`, `only_input_that_has_grown_while_the_socket_had_room_counts_from_its_arrival`, and the expected failure `a_write_at_the_end_of_a_burst_fails_at_its_timeout`.
+**What stays open.** The bug is the known issue D15. The bytes of a backlog do not tell whether their callers still wait, so any rule of the server fails either imports or callers. The guide says to limit the pending commands of a shared connection.
+
+**Test.** `a_write_that_waits_behind_a_backlog_of_its_connection_fails_at_its_timeout` is expected to fail.

@@ -21,3 +21,5 @@ It also begins a new epoch at its start, which ends the leases of an earlier res
 A restore of `55b4b4f5` has no such fence.
 
 **Tests.** `an_overwriting_restore_stores_nothing_after_a_later_one` and `a_restore_among_clients_stores_nothing_after_a_pause_beyond_its_lease`
+
+**Limits.** An independent, model-run test of the fix paused a restore in its first 0.06 to 0.2 s, before it had a lease. It then overwrote a later restore in 10 of 10 runs. The pool cannot tell that from a restore that was started later. The same test showed that the first complete dump after an accepted loss ends such a restore, because it begins an epoch. The manual names both.

@@ -14,7 +14,7 @@ use self::closing::Closing;
 use crate::admission::{Account, Lane};
 use crate::pipeline::Pipeline;
 use crate::shared::Shared;
-use crate::timeouts::{Arrivals, CommandTimer, Liveness};
+use crate::timeouts::{CommandTimer, Liveness};
 
 /// A client that closes only its sending side does so right behind its last command. One that closes
 /// this much later has given up on its replies.
@@ -48,7 +48,6 @@ pub(crate) struct Connection {
     pub(crate) socket: Socket,
     pub(crate) pipeline: Pipeline,
     pub(crate) timer: CommandTimer,
-    arrivals: Arrivals,
     pub(crate) liveness: Liveness,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
@@ -91,7 +90,6 @@ impl Connection {
             pipeline: Pipeline::new(shared, socket.get_peer_address()),
             socket,
             timer: CommandTimer::new(connected_at),
-            arrivals: Arrivals::default(),
             liveness: Liveness::new(connected_at, !is_drained, shared.options.client.get_timeout()),
             progressed_at: now,
             request_awaited_since: now,
@@ -112,7 +110,7 @@ impl Connection {
     /// Returns when the timeout of the oldest operation that has not been submitted began.
     #[inline]
     pub(crate) fn get_timeout_start(&self, observed_at: Instant) -> Instant {
-        let started_at = self.arrivals.limit_start(self.timer.get_start(observed_at));
+        let started_at = self.timer.get_start(observed_at);
         match self.pipeline.has_waiting_read() {
             true => self.pipeline.read_timer.limit_start(started_at),
             false => started_at,

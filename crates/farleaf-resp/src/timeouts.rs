@@ -7,14 +7,11 @@
 //! 4. A range delete has a timeout for each step, so rule 3 gives it a deadline of its own ([`range_deadlines`]).
 //! 5. Input that waits in the client behind input that has timed out can be as old. So none of it runs, and the
 //!    connection closes (journal/bug-blocked-input-runs-late.md).
-//! 6. Rule 2 does not apply to the input of a client that keeps adding commands to its backlog ([`arrivals`]).
 
-mod arrivals;
 mod liveness;
 mod range_deadlines;
 mod timers;
 
-pub(crate) use arrivals::Arrivals;
 pub(crate) use liveness::Liveness;
 pub(crate) use range_deadlines::RangeDeadlines;
 pub(crate) use timers::{CommandTimer, PollHistory, ReadTimer};

@@ -39,15 +39,9 @@ impl Connection {
         }
         if std::mem::take(&mut self.is_drained) {
             self.timer.advance_start(turn.observed_at);
-            self.arrivals.clear_samples();
-        }
-        let timeout = turn.shared.options.client.get_timeout();
-        if self.is_backlogged {
-            let count_bytes =
-                || self.socket.get_received_length() + self.socket.count_queued_bytes();
-            self.arrivals.sample_input(count_bytes, timeout, turn.step.now);
         }
         let started_at = self.get_timeout_start(turn.observed_at);
+        let timeout = turn.shared.options.client.get_timeout();
         if turn.step.now - started_at >= timeout {
             let is_admitted = turn.grant.is_admitted == [true; LANES.len()];
             let cause = if is_admitted { Cause::Timeout } else { Cause::Overloaded };
@@ -83,7 +77,6 @@ impl Connection {
     fn restart_timers(&mut self, observed_at: Instant) {
         self.timer.advance_start(observed_at);
         self.pipeline.read_timer.stop();
-        self.arrivals.clear_samples();
     }
 
     /// Sends the complete replies with one system call, and starts commands after at most one more.
@@ -327,7 +320,7 @@ impl Connection {
             free_bytes = free_bytes.max(max_bytes / EXEMPT_GRANTS_PER_BOUND);
         }
         Room {
-            started_at: self.arrivals.limit_start(self.timer.get_start(turn.observed_at)),
+            started_at: self.timer.get_start(turn.observed_at),
             refused_lane: None,
             free_bytes: free_bytes.max(min_bytes),
             shortens_page: is_idle,
@@ -416,7 +409,6 @@ impl Connection {
         self.incomplete_length =
             if stop_reason == StopReason::IncompleteInput { input.len() } else { 0 };
         self.socket.consume_input(consumed_length);
-        self.arrivals.consume_input(consumed_length);
         if consumed_length > 0
             && !(1..=self.pipeline.session.get_queued_bytes()).contains(&queued_bytes)
         {

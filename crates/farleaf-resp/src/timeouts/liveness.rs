@@ -16,11 +16,11 @@ use std::time::{Duration, Instant};
 use farleaf_socket::Socket;
 
 /// A receive of this many bytes may have found the kernel's buffer full.
-pub(super) const MIN_FULL_RECEIVE_BYTES: usize = 16 << 10;
+const MIN_FULL_RECEIVE_BYTES: usize = 16 << 10;
 /// Input that a full buffer has held back arrives within two round trips and this time.
 const MAX_RESUMPTION_DELAY: Duration = Duration::from_millis(20);
 /// The kernel is asked once the proof is older than this fraction of the timeout.
-pub(super) const SAMPLES_PER_TIMEOUT: u32 = 32;
+const SAMPLES_PER_TIMEOUT: u32 = 32;
 /// A proof is stale once it is older than this fraction of the timeout.
 const STALE_PROOFS_PER_TIMEOUT: u32 = 8;
 

@@ -274,33 +274,19 @@ fn a_write_that_has_timed_out_in_a_connected_client_does_not_run() {
     assert!(!is_overwritten, "known issue: a write that has timed out in its client has run");
 }
 
-/// Sends 200 batches that share a key, and then a `SET` after each of `delays`. Returns the last reply. The latency alone
-/// makes the first 72 batches, for which the `SET`s wait, take over three timeouts.
-fn run_writes_behind_backlog(delays: &[Duration]) -> String {
+/// The batches share a key, so the latency alone makes the first 72 take over three timeouts.
+#[test]
+#[should_panic(expected = "known issue: a write behind a backlog of its connection has run")]
+fn a_write_that_waits_behind_a_backlog_of_its_connection_fails_at_its_timeout() {
     let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(5), TIMEOUT);
     let mut writer = fixture.connect();
-    let batches =
-        String::from_iter((0..200).map(|index| format!("ONCE id{index} INCR counter\r\n")));
-    writer.send(batches + "SET key late\r\n");
-    for &delay in delays {
-        sleep(delay);
-        writer.send("SET key late\r\n");
-    }
-    let reply = (0..=200 + delays.len()).map(|_| writer.receive_reply()).last().unwrap();
-    assert_eq!(client.get("key").unwrap().is_some(), reply == "+OK", "{reply}");
-    reply
-}
-
-#[test]
-fn writes_that_keep_arriving_behind_a_backlog_fail_at_their_timeout() {
-    let reply = run_writes_behind_backlog(&[TIMEOUT / 10; 5]);
-    assert!(reply.starts_with("-TRYAGAIN "), "{reply}");
-}
-
-/// The server cannot tell a burst of separate callers from one long pipeline, which must succeed.
-#[test]
-#[should_panic(expected = "known issue: the last write of a burst has run after its timeout")]
-fn a_write_at_the_end_of_a_burst_fails_at_its_timeout() {
-    let reply = run_writes_behind_backlog(&[]);
-    assert!(reply != "+OK", "known issue: the last write of a burst has run after its timeout");
+    writer
+        .send(String::from_iter((0..200).map(|index| format!("ONCE id{index} INCR counter\r\n"))));
+    sleep(TIMEOUT / 10);
+    writer.send("SET key late\r\n");
+    let reply = (0..=200).map(|_| writer.receive_reply()).last().unwrap();
+    assert!(
+        reply != "+OK" && client.get("key") == Ok(None),
+        "known issue: a write behind a backlog of its connection has run"
+    );
 }

@@ -536,9 +536,9 @@ fn a_connection_outlasts_the_timeout_of_its_only_request() {
     let timeout = Duration::from_secs(4);
     let fixture = start_with_memory_bound(4 << 20, Duration::ZERO, timeout);
     let mut client = run_dropped_request(&fixture, timeout);
-    _ = client.0.get_mut().write_all(b"QUIT\r\n");
+    _ = client.0.get_mut().write_all(b"GET absent\r\nQUIT\r\n");
     assert!(
-        client.read_until_close() == "+OK\r\n",
+        client.read_until_close() == "$-1\r\n+OK\r\n",
         "known issue: the timeout of a large request has closed its connection"
     );
 }
