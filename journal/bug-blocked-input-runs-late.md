@@ -30,6 +30,6 @@ An independent review noted that those two tests no longer require that the conn
 
 **The close caused resends.** An independent, model-run test of these fixes paused the pool for 2 s during one pipeline of redis-py with its default settings. About 1,100 of its 10,000 `INCR`s ran twice in 3 of 3 runs, and in none on `55b4b4f5`. The server closed at the first moment without input, while the client was still sending, and the client repeated the whole pipeline. The close now waits until the input has paused for a quarter of the timeout, or until one timeout has passed and no input waits (`a_pipeline_whose_rest_is_refused_gets_all_of_its_replies`). A shared connection with steady traffic therefore fails its commands for that whole timeout. A pipeline that takes longer to send is still interrupted, which is the known issue D1.
 
-**Pages behind counts.** The same test showed that a pipeline of counts and `RANGE`s failed if its 129th command was a `RANGE`. The exemption now covers every read of a range (`a_page_may_wait_for_such_counts`). A write that waits behind such a read and a long count can therefore still run late.
+**Pages behind counts.** The same test showed that a pipeline of counts and `RANGE`s failed if its 129th command was a `RANGE`. The exemption now covers every read of a range (`a_page_may_wait_for_such_counts`). A write that waits behind such a read and a long count can therefore still run late, as that test showed in 3 of 4 runs (known issue D15).
 
 **Tests.** `commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run`, the same with `during_a_stall_of_the_pool`, and `test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later` for four stock clients, and for ioredis also without `socketTimeout`.

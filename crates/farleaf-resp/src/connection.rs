@@ -63,6 +63,8 @@ pub(crate) struct Connection {
     is_streaming: bool,
     /// Whether a turn has used all input, and none is known to have arrived since.
     is_drained: bool,
+    /// When a command last started or failed.
+    consumed_at: Instant,
     /// Set once all further input fails, since its age is unknown: from when the connection closes without a pause in it.
     refusal_deadline: Option<Instant>,
     closing: Closing,
@@ -98,6 +100,7 @@ impl Connection {
             is_backlogged: false,
             is_streaming: false,
             is_drained,
+            consumed_at: now,
             refusal_deadline: None,
             closing: Closing::default(),
         })

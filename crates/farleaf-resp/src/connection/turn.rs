@@ -59,14 +59,10 @@ impl Connection {
     fn close_after_refusals(&mut self, timeout: Duration, now: Instant) -> bool {
         let is_due = !self.pipeline.is_closed()
             && self.refusal_deadline.is_some_and(|deadline| {
-                let has_paused = || {
-                    let idle_duration =
-                        self.socket.read_activity().map(|it| it.receive_idle_duration);
-                    self.socket.get_input().is_empty()
-                        && !self.pipeline.is_discarding()
-                        && idle_duration.is_ok_and(|it| it >= timeout / REFUSAL_PAUSE_DIVISOR)
-                };
-                self.is_drained && (deadline <= now || has_paused())
+                let has_paused = self.consumed_at + timeout / REFUSAL_PAUSE_DIVISOR <= now
+                    && self.socket.get_input().is_empty()
+                    && !self.pipeline.is_discarding();
+                self.is_drained && (has_paused || deadline <= now)
             });
         if is_due {
             self.pipeline.close_after_transaction();
@@ -409,6 +405,9 @@ impl Connection {
         self.incomplete_length =
             if stop_reason == StopReason::IncompleteInput { input.len() } else { 0 };
         self.socket.consume_input(consumed_length);
+        if consumed_length > 0 {
+            self.consumed_at = turn.step.now;
+        }
         if consumed_length > 0
             && !(1..=self.pipeline.session.get_queued_bytes()).contains(&queued_bytes)
         {

@@ -537,8 +537,10 @@ fn a_connection_outlasts_the_timeout_of_its_only_request() {
     let fixture = start_with_memory_bound(4 << 20, Duration::ZERO, timeout);
     let mut client = run_dropped_request(&fixture, timeout);
     _ = client.0.get_mut().write_all(b"GET absent\r\nQUIT\r\n");
+    let replies = client.read_until_close();
+    assert!(replies.lines().count() <= 2, "the dropped request has run as commands: {replies}");
     assert!(
-        client.read_until_close() == "$-1\r\n+OK\r\n",
+        replies == "$-1\r\n+OK\r\n",
         "known issue: the timeout of a large request has closed its connection"
     );
 }
