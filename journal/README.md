@@ -126,6 +126,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 
 ## Open bugs
 
+- [Writes behind a backlog of their own connection run after their timeout](bug-backlog-of-connection-runs-late.md)
 - [A batch that a lost range divides stays partly applied](bug-batch-divided-by-lost-range.md)
 - [A write that has timed out in a connected client can still run](bug-client-timeout-below-server.md)
 - [Inserts of a closed loop take more round trips](bug-closed-loop-insert-latency.md)
@@ -204,6 +205,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [A client that lacks one file descriptor evicts a healthy member](bug-descriptor-limit-evicts-member.md)
 - [`add` and `drain` failed from a round trip of 40 ms on](bug-distant-membership-change.md)
 - [The documented stops of a pool](bug-documented-stops.md)
+- [A dropped listing of the leases blocked all later ones](bug-dropped-listing-blocks-directory.md)
 - [A dropped `bulk_load` overwrote later writes](bug-dropped-load.md)
 - [The loss of the backup hides a write that the primary has dropped](bug-dropped-write-and-lost-backup.md)
 - [`dump` replaced the only copy of newer writes after an accepted rollback](bug-dump-after-accepted-rollback.md)
@@ -238,6 +240,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Commands of a half-closed client time out while it reads replies](bug-half-closed-reader-times-out.md)
 - [Held replies of a few connections blocked a whole thread](bug-held-replies-block-thread.md)
 - [A leaf with a backlog never commits its highest keys](bug-high-key-in-backlog.md)
+- [A holder cancelled the writes of others by its own timeout](bug-holder-uses-its-own-timeout.md)
 - [Six orders of commands that the first rules of a repair missed](bug-holes-in-repair-rules.md)
 - [A distant reader never got a large value that was overwritten often](bug-hot-large-value-starves-reader.md)
 - [An idempotency key accepted another request](bug-idempotency-hash-collision.md)
@@ -338,10 +341,12 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Replicas that differed after the upgrade of an interrupted move](bug-replicas-differ-after-upgrade.md)
 - [After a pause, an expired write destroyed later acknowledged writes](bug-reply-used-with-earlier-time.md)
 - [Stock clients run a write twice after a lost connection](bug-resent-writes.md)
+- [The reserve of a small pool did not hold the largest value](bug-reserve-smaller-than-largest-value.md)
 - [`RESET` behind large replies closes the connection](bug-reset-behind-large-replies.md)
 - [`RESET` restarts the time to authenticate](bug-reset-extends-login.md)
 - [One thread of `serve` took four times its memory bound](bug-resp-memory-bound.md)
 - [A restart with another zone name put both copies into one rack](bug-restart-changes-zone.md)
+- [A rolling restart ended the attempts of one batch several times](bug-restart-repeats-batches.md)
 - [A dump with long key prefixes and one cluster of large values did not fit](bug-restore-misses-heavy-block.md)
 - [A dump that does not fit into a pool of the same size](bug-restore-needs-more-space.md)
 - [The dump of a full pool with mixed value sizes did not fit](bug-restore-of-mixed-sizes.md)

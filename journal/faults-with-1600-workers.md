@@ -39,7 +39,7 @@ Run 2 is a286ef8a. Run 3 has [the changes of the lease tables and the shared rea
 Even without a fault, an operation moves 1,100 bytes where it moves 500 with 200 workers, and the p99 is 5 to 27 s. So 2M is already the limit of these links, and no fault can be absorbed.
 
 - **Misdirected reads** take 800 MB/s. Each worker has a cache of its own, and learns the tails and their new parents by itself. In the simulator, 1,200 workers at 100,000 operations per second spent 179 bytes per operation on them, and 150 workers spent 20. Over half of those bytes were whole parents, which each worker reads about once. We found no single wrong guess to fix.
-- **Mailboxes** take 420 MB/s. A request has fewer others to share its frame with, and every worker polled the doorbells of all others. [That has been fixed](bug-idle-doorbell-polls.md) since these runs, and measured only in the simulator.
+- **Mailboxes** take 420 MB/s. A request has fewer others to share its frame with, and every worker polled the doorbells of all others. [That has been fixed](bug-idle-doorbell-polls.md) since these runs. Only the simulator has measured that change by itself.
 - **Every ended lease is rolled back many times:** 370,000 rollbacks in run 3, and 6.6 per lease in the simulator. The turns of the recoverers are at most 160 ms apart, which is less than one round trip here. By our count that is under 3% of the bytes, and longer turns would endanger the bound of 2 s, so they stay.
 
 Each worker also has its own connections. The frames of 1,200 simulated workers kept the servers so busy that the median lookup took 110 ms, against 20 ms with 150.
@@ -51,3 +51,17 @@ These costs grow with the workers and not with the machines. The library already
 ## Run 4: at half of that rate
 
 **Question.** Runs 2 and 3 were offered all that the links carry, so they cannot tell an overload from a failed recovery. Does the same fleet get through the same faults at 1M, which is half of its peak?
+
+**Answer.** No. It kept its rate after one eviction, but it had not worked off that backlog when the next fault came. This is one run of c9507c3b without link-time optimization, which has the [fix of the idle polls](bug-idle-doorbell-polls.md), on other machines than the earlier runs.
+
+| Seconds | After | Completed, thousands per second | Median of the p99 of each second, s | Failed attempts, thousands per second | Misdirected reads, MB/s | Mailboxes, MB/s | All, MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 to 52 | No fault | 1,002 | 1.8 | 0 | 323 | 239 | 1,007 |
+| 53 to 74 | One memory server is cut off | 728 | 11 | 212 | 561 | 251 | 1,427 |
+| 75 to 101 | The cut ends | 1,057 | 25 | 156 | 516 | 405 | 1,507 |
+| 102 to 124 | 20 compute machines are paused for 5 s | 834 | 29 | 301 | 666 | 263 | 1,553 |
+| 125 to 163 | A memory server returns with an empty disk | 360 | 38 | 1,310 | 413 | 187 | 1,152 |
+| 165 to 188 | A zone loses power for 15 s | 107 | Few completed | 2,697 | 91 | 46 | 334 |
+| 190 to 210 | The zone is back | 185 | 84 | 3,614 | 408 | 176 | 1,348 |
+
+These links carried only about 1.5 GB/s, so 1M was two thirds of their limit and not half. Neither single server was a member again when the zone failed. The network did not restore the links from the first one to four machines, and we did not trace the second. The pool then stopped until the zone returned. No answer was wrong, and the final scan of all 144 million entries was right. `check` was not run.

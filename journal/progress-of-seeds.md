@@ -62,3 +62,5 @@ Seeds 0 to 1,999 pass on c9507c3b. We then ran only seeds with batches: the 2,16
 | 403326 | The pool had not recovered 40 s after a restart of all servers. | The links carry 5 MB/s. The last request timed out 13 s after the restart, and after 28 s the workers reported one member as slow. That verdict lasts 20 s, and `status` still showed it in the idle pool. We did not find what had loaded that member for so long. |
 
 The expected failure for the first is `a_delegated_swap_of_the_largest_value_takes_under_200_round_trips_beside_many_leases`. That write takes 490 round trips with 65 workers, 88 with two, and 98 with 65 workers and slots of 2 MiB. The second has no test, since any change of the schedule would move it to another seed.
+
+Before those fixes, de21f7a8 failed 4 of the 18,000 seeds from 200,000 on. A write got `PoolFull` in 208229 and 214270, a request timed out after the last fault in 214875, and 107 later puts overtook one in 217099. The first passes with the larger reserve. We traced none of them.
