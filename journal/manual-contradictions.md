@@ -60,3 +60,18 @@ Where two pages disagree, the product should keep the stronger promise. No row b
 Two promises stay weaker without a proof that no fix is possible: an unknown outcome is not promised to be settled within 2 s of a crash, and a full pool refuses a batch of deletes (A22).
 
 The certificate chains, the limits of TLS, the alerts and the examples passed the scripts that had first shown their bugs. A TLS 1.2 client with only AES-GCM was closed near the record limit, with 5,000 increments acknowledged and 5,000 applied. The script for a larger `--capacity` passes only with the `add` that the manual now names: without it the pool does not grow, and `status` does not mention the unused capacity.
+
+## A third reading, at `5e8f77ea`
+
+**Found by** an independent, model-run reading of the whole manual, beside the changes since `de21f7a8`. It started no pool. The groups of the README and the known issues had the same ids, and the first table above still held. Each new exception below is a known issue.
+
+| Subject | Disagreement | Outcome |
+| --- | --- | --- |
+| The limits of the guarantees | They omitted D1, D6, D9 and D15, and had no link to A5, A21, A22, A29, B1, B2 or L16. | They name every loss of the README by its id, and link those others. |
+| The trigger of D15 | The README named only a second count. The code also exempts a `RANGE` or a `SCAN` behind counts. | The README names all three. |
+| Fixes in the changelog | Several had no exception, although A9, A18, A22, A24, A26, B6, L10, L12, L17 or L18 limits them. One said that every restore resumes. | Each entry names its exception. |
+| Format level 5 | The formats listed snapshots of low priority and the changes of lease tables, which depend on the release of a server. They omitted the write rate, and that `init` can create level 4. | Corrected. The counter of the doorbells is now described with its level. |
+| A full disk | The runbook said that a start allocates the whole image, which A31 contradicts. | The runbook names the growth, and A31 has both of its causes. |
+| A restore among clients | One sentence said that `upgrade` and `dump` stop, where they end the restore. | Corrected. |
+
+Two doc comments in `farleaf-fabric/src/level.rs` still say that level 5 adds snapshots of low priority, and that every new pool has the latest level.
