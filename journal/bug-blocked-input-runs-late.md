@@ -28,8 +28,12 @@
 
 An independent review noted that those two tests no longer require that the connection stays open. With that form restored, one of them failed at once. The assertion contradicts this fix: a client's next command looks the same whether it answers the failure or has waited behind the large request. Two ways to keep the connection were considered and not built. To delay the failure until the input has paused trusts the scheduler of the client. To close only at the next write is safe, but gives pooled clients a further failed write where they now reconnect unnoticed. The earlier assertion is therefore the expected failure `a_connection_outlasts_the_timeout_of_its_only_request`. `a_dropped_request_gets_its_reply_although_its_input_pauses` fails without the correction.
 
-**The close caused resends.** An independent, model-run test of these fixes paused the pool for 2 s during one pipeline of redis-py with its default settings. About 1,100 of its 10,000 `INCR`s ran twice in 3 of 3 runs, and in none on `55b4b4f5`. The server closed at the first moment without input, while the client was still sending, and the client repeated the whole pipeline. The close now waits until the input has paused for a quarter of the timeout, or until one timeout has passed and no input waits (`a_pipeline_whose_rest_is_refused_gets_all_of_its_replies`). A shared connection with steady traffic therefore fails its commands for that whole timeout. A pipeline that takes longer to send is still interrupted, which is the known issue D1.
+**The close caused resends.** An independent, model-run test of these fixes paused the pool for 2 s during one pipeline of redis-py with its default settings. About 1,100 of its 10,000 `INCR`s ran twice in 3 of 3 runs, and in none on `55b4b4f5`. The server closed at the first moment without input, while the client was still sending, and the client repeated the whole pipeline. The close now waits until the input has paused for a quarter of the timeout, or until one timeout has passed and no input waits (`a_refused_connection_gets_the_replies_of_its_pipeline_and_closes_without_a_pause`). A shared connection with steady traffic therefore fails its commands for that whole timeout. A second such test showed that this timeout had passed already if a long count delayed the refusals, so it now begins when no operation of the connection runs (`a_pipeline_that_is_refused_behind_a_long_count_gets_all_of_its_replies`).
 
-**Pages behind counts.** The same test showed that a pipeline of counts and `RANGE`s failed if its 129th command was a `RANGE`. The exemption now covers every read of a range (`a_page_may_wait_for_such_counts`). A write that waits behind such a read and a long count can therefore still run late, as that test showed in 3 of 4 runs (known issue D15).
+**That stays open for a pipeline whose rest takes longer than the timeout to send.** At 100 Mbit/s, about 1,040 of those `INCR`s still ran twice in 3 of 3 runs, and none on `55b4b4f5`. It is part of the known issue D1, and needs a client that resends. We tried to delay the close while the client's receive buffer is full, which changed nothing. Without any deadline, a shared connection would be refused forever. Resuming it instead would run the writes that still wait in the client, also with the settings of the guide.
+
+**Pages behind counts.** The same test showed that a pipeline of counts and `RANGE`s failed if its 129th command was a `RANGE`. We first exempted every read of a range, and 1,332 `SET`s of a connection with some `RANGE`s then ran late again. A page is now exempt only if its connection has started no write since it was idle (`a_page_may_wait_for_such_counts`, `a_write_that_waits_behind_pages_and_a_long_count_fails_at_its_timeout`). A write that waits behind an exempt read and a long count can still run late, as that test showed in 3 of 4 runs (known issue D15).
+
+A pipeline with thousands of commands behind a count that outlasts the timeout now has most of them refused. On `55b4b4f5` they all ran.
 
 **Tests.** `commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run`, the same with `during_a_stall_of_the_pool`, and `test_writes_that_time_out_in_a_pause_of_the_server_do_not_run_later` for four stock clients, and for ioredis also without `socketTimeout`.

@@ -20,6 +20,10 @@ Excluding the time of a transfer from the age was the alternative without a new 
 
 The two bytes changed the schedule of `such_a_key_is_committed_within_half_of_its_timeout_with_any_seed`, an expected failure whose 28 seeds then all passed. 5 of the next 100 fail, so that issue is unchanged, and the test now begins at the first of those.
 
+## Open
+
+One expired write cancels the whole commit, and the repetition admits new ones. An independent, model-run test used values of 20 KB and a round trip of 15 ms. A `serve` with a timeout of 100 ms kept the others from writing that leaf for 6 s, on `55b4b4f5` too. With 300 ms it did so only after this fix, in 2 of 4 runs. Cancelling at the longer of the two timeouts would undo that, and was not tried. This is the known issue S16, which has no test.
+
 ## Test
 
 `a_holder_with_a_short_timeout_commits_the_slow_write_of_a_sender_with_a_long_one`

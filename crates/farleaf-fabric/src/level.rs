@@ -12,9 +12,9 @@ impl FormatLevel {
     pub const LEVEL_3: Self = Self(3);
     /// The first level with rolling upgrades.
     pub const LEVEL_4: Self = Self(4);
-    /// It adds direct batches, short puts and the figures of an overload in mailboxes, and snapshots of low priority.
+    /// It adds the formats that docs/reference/formats.md lists, such as direct batches and shorter messages.
     pub const LEVEL_5: Self = Self(5);
-    /// The highest level that this release supports, and that of its new pools.
+    /// The highest level that this release supports. A new pool has it if all of its servers do.
     pub const LATEST: Self = Self::LEVEL_5;
 
     /// Returns the level that an upgrade from this one reaches.

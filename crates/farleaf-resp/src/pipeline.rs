@@ -64,7 +64,10 @@ pub(crate) struct Pipeline {
     /// Whether the end of the open transaction closes it.
     closes_after_transaction: bool,
     /// Whether the next command reads a range and has found no room. Earlier counts may take any time to make that.
+    /// A page does not wait for them on a connection that [writes](Self::has_writes), whose later writes would run late.
     pub(crate) is_range_read_waiting: bool,
+    /// Whether a write has started since the pipeline was idle.
+    pub(crate) has_writes: bool,
 }
 
 impl Pipeline {
@@ -85,6 +88,7 @@ impl Pipeline {
             is_closed: false,
             closes_after_transaction: false,
             is_range_read_waiting: false,
+            has_writes: false,
         }
     }
 

@@ -234,9 +234,10 @@ fn commands_that_have_waited_in_a_connected_client_during_a_pause_are_not_run() 
     assert_eq!(pool.run(&["scan", "--count"]), "1\n");
 }
 
-/// A client that resends would otherwise repeat the whole pipeline, with the commands that have run.
+/// A client that resends would otherwise repeat the whole pipeline, with the commands that have run. A shared connection
+/// never pauses, and must be closed too.
 #[test]
-fn a_pipeline_whose_rest_is_refused_gets_all_of_its_replies() {
+fn a_refused_connection_gets_the_replies_of_its_pipeline_and_closes_without_a_pause() {
     let pool = Pool::start(3);
     let mut server = start_server(&create_launcher(), &pool, &["--timeout=3s"]);
     let mut connection = Connection::open(&server);
@@ -254,7 +255,12 @@ fn a_pipeline_whose_rest_is_refused_gets_all_of_its_replies() {
         thread::sleep(Duration::from_millis(10));
         stream.write_all(command.as_bytes()).unwrap();
     }
-    assert_eq!(connection.0.lines().map(Result::unwrap).count(), 1);
+    let mut replies = connection.0.lines().map_while(Result::ok);
+    assert!(replies.next().unwrap().contains("not applied"));
+    wait_until("the connection is closed", || {
+        _ = stream.write_all(command.as_bytes());
+        replies.next().inspect(|reply| assert!(reply.contains("not applied"), "{reply}")).is_none()
+    });
 }
 
 #[test]

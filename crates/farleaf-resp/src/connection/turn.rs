@@ -57,13 +57,18 @@ impl Connection {
     /// with the commands that ran before the refusals began.
     #[inline]
     fn close_after_refusals(&mut self, timeout: Duration, now: Instant) -> bool {
-        let is_due = !self.pipeline.is_closed()
-            && self.refusal_deadline.is_some_and(|deadline| {
-                let has_paused = self.consumed_at + timeout / REFUSAL_PAUSE_DIVISOR <= now
-                    && self.socket.get_input().is_empty()
-                    && !self.pipeline.is_discarding();
-                self.is_drained && (has_paused || deadline <= now)
-            });
+        let Some(deadline) = self.refusal_deadline.as_mut().filter(|_| !self.pipeline.is_closed())
+        else {
+            return false;
+        };
+        // The refusals wait for the replies before them, which a count can delay for any time.
+        if self.pipeline.scheduler.get_operation_count() > 0 {
+            *deadline = now + timeout;
+        }
+        let has_paused = self.consumed_at + timeout / REFUSAL_PAUSE_DIVISOR <= now
+            && self.socket.get_input().is_empty()
+            && !self.pipeline.is_discarding();
+        let is_due = self.is_drained && (has_paused || *deadline <= now);
         if is_due {
             self.pipeline.close_after_transaction();
         }

@@ -47,7 +47,8 @@ impl Tag {
 impl EventLoop {
     /// Submits the operations that a step of the connection at `index` has started.
     pub(super) fn submit_operations(&mut self, index: usize) {
-        let Connection { serial_number, account, liveness, .. } = &mut self.connections[index];
+        let Connection { serial_number, account, liveness, pipeline, .. } =
+            &mut self.connections[index];
         let (serial_number, connected_at) = (*serial_number as u16, liveness.get_connected_at());
         for Submission { request, sequence, started_at, reserved_bytes } in
             self.step.submissions.drain(..)
@@ -61,6 +62,7 @@ impl EventLoop {
             let started_at = if let Lane::Read | Lane::ReadBatch | Lane::Count = lane {
                 started_at
             } else {
+                pipeline.has_writes = true;
                 started_at.min(connected_at)
             };
             self.worker.submit_backdated(tag, request, started_at);

@@ -222,8 +222,12 @@ impl Pipeline {
             return Ok(true);
         }
         let command = self.session.admit_command(arguments)?;
-        self.is_range_read_waiting =
-            matches!(command, Command::Range(command) if !matches!(command, RangeCommand::Delete));
+        self.has_writes &= !self.is_idle();
+        self.is_range_read_waiting = match command {
+            Command::Range(RangeCommand::Count | RangeCommand::Size) => true,
+            Command::Range(RangeCommand::Range | RangeCommand::Scan) => !self.has_writes,
+            _ => false,
+        };
         let is_exec =
             command == Command::Local(LocalCommand::Exec) && self.session.is_in_transaction();
         let is_queued = self.session.queues_command(command);

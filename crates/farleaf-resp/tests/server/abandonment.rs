@@ -196,6 +196,34 @@ fn start_with_slow_count() -> (Fixture, Client) {
     (fixture, client)
 }
 
+#[test]
+fn a_write_that_waits_behind_pages_and_a_long_count_fails_at_its_timeout() {
+    let (fixture, client) = start_with_slow_count();
+    let mut writer = fixture.connect();
+    let pages = "RANGE [z +\r\n".repeat(200);
+    writer.send(format!("COUNTRANGE [old: +\r\nSET b early\r\n{pages}SET a late\r\n"));
+    assert_eq!(writer.receive_reply(), format!(":{SLOW_COUNT}"));
+    let reply = (0..202).map(|_| writer.receive_reply()).last().unwrap();
+    assert!(reply.starts_with("-TRYAGAIN "), "{reply}");
+    assert_eq!(client.get("a"), Ok(None));
+}
+
+/// The count outlasts two timeouts, and the rest of the pipeline arrives in parts after it.
+#[test]
+fn a_pipeline_that_is_refused_behind_a_long_count_gets_all_of_its_replies() {
+    let (fixture, _) = start_with_slow_count();
+    let mut writer = fixture.connect();
+    let writes = format!("SET a {:300}x\r\n", "").repeat(8000);
+    let mut stream = writer.0.get_ref().try_clone().unwrap();
+    std::thread::spawn(move || {
+        stream.write_all(format!("COUNTRANGE [old: +\r\n{writes}").as_bytes())
+    });
+    assert_eq!(writer.receive_reply(), format!(":{SLOW_COUNT}"));
+    (0..8000).for_each(|_| _ = writer.receive_reply());
+    writer.send("SET a late\r\n");
+    assert!(writer.receive_reply().starts_with('-'));
+}
+
 /// The replies fill the window, and no later input raises an event.
 #[test]
 fn a_write_that_waits_behind_a_long_count_fails_at_its_timeout() {
@@ -285,6 +313,7 @@ fn a_write_that_waits_behind_a_backlog_of_its_connection_fails_at_its_timeout() 
     sleep(TIMEOUT / 10);
     writer.send("SET key late\r\n");
     let reply = (0..=200).map(|_| writer.receive_reply()).last().unwrap();
+    assert_eq!(client.get("key").unwrap().is_some(), reply == "+OK", "{reply}");
     assert!(
         reply != "+OK" && client.get("key") == Ok(None),
         "known issue: a write behind a backlog of its connection has run"
