@@ -87,6 +87,7 @@ Each entry records one decision or one bug as it was at the time, with the optio
 - [Batches that only read](read-only-batches.md)
 - [The read path](read-path.md)
 - [Recovering from the loss of several memory servers](recovery.md)
+- [The check before release 0.6.0](release-check-0.6.0.md)
 - [The commands of a recovery enforce its order](repair-rules.md)
 - [A RESP thread polls for the next command](resp-busy-poll.md)
 - [What the RESP interface costs, and what limits its p99](resp-cpu.md)
